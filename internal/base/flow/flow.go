@@ -114,6 +114,9 @@ func (g *Graph) MaxFlow(sources []int, sink int, limit float64) float64 {
 	return min(g.fill(int32(sink), limit), limit)
 }
 
+// SinkSide lists the nodes beyond the narrowest cut, just after a MaxFlow that fell short of its limit.
+func (g *Graph) SinkSide() []int { return g.reached() }
+
 // Component lists the nodes that start has a path to, nearest first and itself included. The path
 // passes no node for which skip, if given, is true.
 func (g *Graph) Component(start int, skip []bool) []int {

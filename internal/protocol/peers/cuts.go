@@ -9,19 +9,19 @@ import (
 // cuts answers questions about the flows from node 0 of one graph, and remembers the answers.
 type cuts struct {
 	graph *flow.Graph
-	own   float64    // the links of node 0
-	near  []int      // nodes that no cut narrower than that parts from node 0
-	flows []answer   // by node
-	sides [][]answer // by node, and then by peer, from anywhere on
+	own   float64      // the links of node 0
+	near  []int        // nodes that no cut narrower than that parts from node 0
+	flows []knownCut   // by node
+	sides [][]knownCut // by node, and then by peer, from anywhere on
 }
 
-type answer struct {
+type knownCut struct {
 	cut   float64
 	known bool
 }
 
 func newCuts(nodes int, edges []flow.Edge) *cuts {
-	c := &cuts{graph: flow.New(nodes, edges), near: []int{0}, flows: make([]answer, nodes)}
+	c := &cuts{graph: flow.New(nodes, edges), near: []int{0}, flows: make([]knownCut, nodes)}
 	c.own = c.linksOf(0)
 	return c
 }
@@ -48,7 +48,7 @@ func (c *cuts) to(node int) float64 {
 	a := &c.flows[node]
 	if !a.known {
 		// Those near are as good a source as node 0, and shorten the search.
-		if *a = (answer{c.graph.MaxFlow(c.near, node, c.own), true}); a.cut >= c.own {
+		if *a = (knownCut{c.graph.MaxFlow(c.near, node, c.own), true}); a.cut >= c.own {
 			c.near = append(c.near, node)
 		}
 	}
@@ -61,11 +61,11 @@ func (c *cuts) beside(node, peer int, rate float64) float64 {
 		c.sides = append(c.sides, nil)
 	}
 	if c.sides[node] == nil {
-		c.sides[node] = make([]answer, len(c.flows)-anywhere)
+		c.sides[node] = make([]knownCut, len(c.flows)-anywhere)
 	}
 	a := &c.sides[node][peer-anywhere]
 	if !a.known {
-		if *a = (answer{c.linksOf(node), true}); a.cut > c.to(node) && peer != anywhere {
+		if *a = (knownCut{c.linksOf(node), true}); a.cut > c.to(node) && peer != anywhere {
 			a.cut = c.graph.MaxFlow([]int{0, peer}, node, math.Inf(1))
 		}
 	}

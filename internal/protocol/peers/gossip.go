@@ -14,9 +14,14 @@ import (
 //
 //	beat: root | life | count | island's size | depth | parent | branch's size | checksum | squeeze's branch | its steps | recovery
 //	map:  for each node near the sender: id and added fields | hops from the sender | n | n × (peer | rate)
+//
+// huddle_wire.go has the other three.
 const (
 	beatMessage = iota
 	mapMessage
+	callMessage
+	answerMessage
+	planMessage
 	messageKinds
 )
 
@@ -25,6 +30,8 @@ type neighbour struct {
 	newest   [messageKinds]uint64
 	records  []record // its map
 	hasMap   bool     // it has been told this node's present map
+	called   bool     // it has been sent a call to a huddle
+	huddles  bool     // it has taken part in one
 	root     rank
 	recovery float64 // what its links could soon bring again, without this one
 	branch   branch  // its size is 0 until the neighbour has told it
@@ -43,8 +50,12 @@ func upTo(in *wire.Reader, limit uint64) uint64 { return min(in.Uvarint(), limit
 func readID(in *wire.Reader) site.ID { return site.ID(upTo(in, uint64(nobody-1))) }
 
 func (c *Chooser) tell(s *slot, kind uint64, body []byte, urgency control.Urgency) {
+	c.tellUnder(kind, s, kind, body, urgency)
+}
+
+func (c *Chooser) tellUnder(key uint64, s *slot, kind uint64, body []byte, urgency control.Urgency) {
 	c.told++
-	c.outbox.Tell(s.port, kind, append(appendNumbers(nil, kind, c.told), body...), urgency)
+	c.outbox.Tell(s.port, key, append(appendNumbers(nil, kind, c.told), body...), urgency)
 }
 
 func (c *Chooser) tellBeat(s *slot, urgency control.Urgency) {
@@ -75,10 +86,27 @@ func (c *Chooser) Heard(now time.Duration, port control.Port, message []byte) {
 	if s == nil || kind >= messageKinds || number <= s.newest[kind] {
 		return
 	}
-	if kind == beatMessage {
+	s.huddles = s.huddles || kind >= callMessage
+	switch kind {
+	case beatMessage:
 		c.heardBeat(now, s, &in)
-	} else if records := readRecords(&in); in.OK() {
-		s.records, c.view.stale = records, true
+	case mapMessage:
+		if records := readRecords(&in); in.OK() {
+			s.records, c.view.stale = records, true
+		}
+	case callMessage:
+		if call := readCall(&in); in.OK() {
+			c.heardCall(now, port, call)
+		}
+	case answerMessage:
+		if answer := readAnswer(&in); in.OK() {
+			c.heardAnswer(now, answer)
+		}
+		return // each is another member's, so none overtakes another
+	case planMessage:
+		if plan := readPlan(&in); in.OK() {
+			c.heardPlan(now, port, plan)
+		}
 	}
 	if in.OK() {
 		s.newest[kind] = number
@@ -103,8 +131,12 @@ func (c *Chooser) heardBeat(now time.Duration, s *slot, in *wire.Reader) {
 }
 
 func appendRecord(out []byte, r record) []byte {
-	out = appendNumbers(wire.AppendID(out, r.id, r.added), uint64(r.hops), uint64(len(r.links)))
-	for _, l := range r.links {
+	return appendLinks(appendNumbers(wire.AppendID(out, r.id, r.added), uint64(r.hops)), r.links)
+}
+
+func appendLinks(out []byte, links []heldLink) []byte {
+	out = appendNumbers(out, uint64(len(links)))
+	for _, l := range links {
 		out = appendNumbers(out, uint64(l.peer), uint64(l.rate))
 	}
 	return out
@@ -115,11 +147,16 @@ func readRecords(in *wire.Reader) (records []record) {
 	for in.Len() > 0 {
 		id, added := in.ID()
 		r, first := record{id: id, added: added, hops: int(upTo(in, radius-1))}, len(links)
-		for range upTo(in, control.MaxPorts) {
-			links = append(links, heldLink{readID(in), uint32(upTo(in, math.MaxUint32))})
-		}
+		links = readLinks(in, links, control.MaxPorts)
 		r.links = links[first:]
 		records = append(records, r)
 	}
 	return records
+}
+
+func readLinks(in *wire.Reader, links []heldLink, most uint64) []heldLink {
+	for range upTo(in, most) {
+		links = append(links, heldLink{readID(in), uint32(upTo(in, math.MaxUint32))})
+	}
+	return links
 }

@@ -54,6 +54,8 @@ func TestOvertakenMapIsIgnored(t *testing.T) {
 func FuzzHeard(f *testing.F) {
 	f.Add(appendNumbers(nil, beatMessage, 1000, 0, 1, 1, 1, 1, 1, 1, 1, 1))
 	f.Add(appendNumbers(nil, mapMessage, 1000, 2, 0, 3, 1, 100, 2, 100, 7, 1<<31, 7, 1, 2, 2, 0, 2, 0))
+	f.Add(call{topic{2, 1}, 100, 0}.appendTo(appendNumbers(nil, callMessage, 1000)))
+	f.Add(rewiring{adds: [][2]site.ID{{1, 4}}, drops: [][2]site.ID{{1, 2}}}.appendTo(appendNumbers(nil, planMessage, 1000)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		m := ring(6, 400).start(t, 1)
 		m.runTo(3)

@@ -3,6 +3,7 @@ package peers
 import (
 	"bytes"
 	"container/heap"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,6 +38,7 @@ type mesh struct {
 	added    int
 	stream   stream
 	changes  int // links that have come or gone, counted at both ends
+	huddled  int // messages told for huddles
 }
 
 type task struct {
@@ -140,7 +142,7 @@ type session struct {
 	joined    bool
 	since     time.Duration
 	lastHeard time.Duration
-	waiting   [messageKinds][]byte
+	waiting   map[uint64][]byte
 }
 
 // node is the least that a Chooser needs around it.
@@ -155,6 +157,7 @@ type node struct {
 	stranger       bool         // its handshakes fail
 	deaf           bool         // it is heard, and hears no beacon or dial
 	mute           bool         // its frames are lost
+	earlier        bool         // it is of a release that has no huddles
 	supply         float64
 	intake, before float64
 	prefix         float64
@@ -222,10 +225,12 @@ func (n *node) flush(port int, kind byte) {
 		return
 	}
 	n.end.Send(radio.Addr(s.peer), []byte{kind})
-	for kind, message := range s.waiting {
-		if peer := n.nodes[s.peer]; message != nil && n.holds(n.id, s.peer) {
-			s.waiting[kind] = nil
-			peer.chooser.Heard(n.now, control.Port(peer.portOf(n.id)), message)
+	for _, key := range slices.Sorted(maps.Keys(s.waiting)) {
+		if peer, message := n.nodes[s.peer], s.waiting[key]; n.holds(n.id, s.peer) {
+			delete(s.waiting, key)
+			if key < callMessage || !peer.earlier {
+				peer.chooser.Heard(n.now, control.Port(peer.portOf(n.id)), message)
+			}
 		}
 	}
 }
@@ -233,6 +238,7 @@ func (n *node) flush(port int, kind byte) {
 func (n *node) Tell(port control.Port, key uint64, message []byte, urgency control.Urgency) {
 	s := n.sessions[port]
 	s.waiting[key] = message
+	n.huddled += int(flag(key >= callMessage, 1))
 	if urgency != control.Idle {
 		n.at(n.now+handshakeTime/2, func() {
 			if n.running() && n.sessions[port] == s {
@@ -271,6 +277,9 @@ func (n *node) Scan(now time.Duration, inReach []radio.Sighting) {
 	if n.deaf {
 		inReach = nil
 	}
+	if n.earlier {
+		n.chooser.huddle.churnTo = control.Never
+	}
 	n.chooser.Scan(now, inReach)
 }
 
@@ -282,7 +291,7 @@ func (n *node) Asked(now time.Duration, peer radio.Addr) {
 
 func (n *node) Linked(now time.Duration, peer radio.Addr) {
 	port := slices.Index(n.sessions, nil)
-	n.sessions[port] = &session{peer: int(peer), since: now}
+	n.sessions[port] = &session{peer: int(peer), since: now, waiting: map[uint64][]byte{}}
 	n.flush(port, urgentFrame)
 	n.chooser.Linked(now, peer)
 }

@@ -28,6 +28,10 @@ func TestTheWireIsAsRecorded(t *testing.T) {
 	c.island.beat, c.branch.place = beat{label{rankOf(1, false), 2}, 3, 4}, place{5, 6, 7, 8, squeeze{}}
 	c.tellBeat(s, control.Idle)
 	c.tell(s, mapMessage, appendRecord(nil, record{id: 300, hops: 1, links: []heldLink{{2, 3}, {4, 5}}}), control.Idle)
+	about := topic{300, 1}
+	c.tell(s, callMessage, call{about, 900, 2}.appendTo(nil), control.Now)
+	c.tell(s, answerMessage, answer{about, 2, 1, []heldLink{{3, 4}}, []heldLink{{5, 6}, {7, 8}}}.appendTo(nil), control.Now)
+	c.tell(s, planMessage, rewiring{about, [][2]site.ID{{2, 3}}, [][2]site.ID{{2, 5}, {3, 7}}}.appendTo(nil), control.Now)
 	samples := wiretest.Samples(told)
 	wiretest.EveryKind(t, "Message$", samples)
 	key := newBeaconKey(&site.Identity{SiteKey: []byte{1}, SharedKey: []byte{2}})

@@ -1,0 +1,105 @@
+package peers
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidecast/internal/base/site"
+)
+
+const (
+	// For eagerTime after it was stirred, a node calls a huddle for any cut under wideShare of what links at the top rate would bring it.
+	// A stream shows only its narrowest cut, and a long valley has dozens that are little wider.
+	eagerTime, wideShare = 15 * time.Second, 0.72
+	// After that the cut must be full: under fullTimes the lasting pace. A plan holds up the stream for seconds.
+	fullTimes = 1.08
+	// A plan must widen the cut by planGain, until the node has settled.
+	planGain = 1.05
+	// A cut is believed down to this share of what seems to be carried, since both ends' measures err and the lower counts.
+	believedShare = 0.9
+	// A plan is too slow for a site that keeps changing, so a node takes no part for churnTime after a link has failed.
+	churnTime = 15 * time.Second
+	// mostHuddleToll is reached after six plans that cost a link, so that no caller can keep a node moving.
+	mostHuddleToll = 0.25
+	// A caller hears over choicePerSlot peers for each slot. With fewer, swaps find what there is.
+	choicePerSlot = 2
+)
+
+// isSteady reports that this node's links are held only for their rates, and that it can tell the rates of others.
+func (c *Chooser) isSteady(now time.Duration) bool {
+	b, peers := &c.backlog, c.crowd.peers
+	if now < c.huddle.churnTo || b.ChannelFull || b.Starved || b.CatchingUp || c.around.current < len(peers) || c.branch.squeeze.branch != 0 {
+		return false
+	}
+	return len(peers) > 0 && !peers[0].blind && !slices.ContainsFunc(c.slots, c.isCrowded)
+}
+
+func (c *Chooser) joinsHuddles(now time.Duration) bool {
+	return (c.backlog.HoldingBack || c.backlog.limited()) && c.auction.toll < mostHuddleToll && c.isSteady(now)
+}
+
+// callsHuddles reports that this node would call one for a narrow cut. Where the view lacks most of those in reach, the site is too wide for a huddle to see across.
+func (c *Chooser) callsHuddles(now time.Duration) bool {
+	heard := len(c.crowd.peers)
+	return c.backlog.limited() && heard > choicePerSlot*c.config.MaxLinks && 2*c.view.hidden < heard && c.joinsHuddles(now)
+}
+
+// worthAHuddle is the width under which a cut is, and by what factor a plan must widen it.
+func (c *Chooser) worthAHuddle(now time.Duration) (widest, gain float64) {
+	full := fullTimes * c.backlog.lasting
+	switch {
+	case c.isEager(now):
+		return max(full, c.wideEnough()), planGain
+	case c.auction.settled(now):
+		return min(full, c.wideEnough()), leastReserveGain
+	}
+	return min(full, c.wideEnough()), planGain
+}
+
+func (c *Chooser) isEager(now time.Duration) bool { return now-c.auction.stirredAt < eagerTime }
+
+// wideEnough is a cut that has enough in reserve, or that few sites could beat everywhere.
+func (c *Chooser) wideEnough() float64 {
+	return min(reserveTimes*c.backlog.demand, wideShare*float64(c.config.MaxLinks)*c.crowd.rates.at(topSignal))
+}
+
+// isBelieved reports that a cut could carry the stream. One that could not has links out of sight.
+func (c *Chooser) isBelieved(cut float64) bool { return cut >= believedShare*c.backlog.carried() }
+
+// leastBelieved is the flow to a member under which the answers must lack links, as they do beside another huddle.
+func (c *Chooser) leastBelieved(id site.ID) float64 {
+	return believedShare * max(c.backlog.carried(), c.view.sure.to(c.view.placeOf(id)))
+}
+
+// narrowest is the least cut in view that has one of this node's links in it.
+func (c *Chooser) narrowest() float64 {
+	v, least := &c.view, c.view.sure.own
+	for end := range v.sure.graph.Neighbours(0) {
+		if cut := v.sure.to(end); c.isBelieved(cut) && v.nodes[end].charted {
+			least = min(least, cut)
+		}
+	}
+	return least
+}
+
+// trustsHuddles reports that this node calls them, and that no neighbour has ignored a call, as one of an earlier release does.
+func (c *Chooser) trustsHuddles(now time.Duration) bool {
+	return c.callsHuddles(now) && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.called && !s.huddles })
+}
+
+// isWeakest reports that this node's own slow links hold the post back. It goes on swapping, since that tries peers which may be faster than they seem.
+func (c *Chooser) isWeakest() bool {
+	return c.view.sure.own < min(fullTimes*c.backlog.lasting, wideShare*c.wideEnough())
+}
+
+// besideHuddles is the cut that a swap must beat, so that it undoes no plan. Swaps are left only the cuts that are too large for the view.
+func (c *Chooser) besideHuddles(p *peer, hinted float64) float64 {
+	switch {
+	case c.isBelieved(c.view.sure.to(c.view.placeOf(p.id))):
+		return math.Inf(1)
+	case p.rare():
+		return hinted
+	}
+	return max(hinted, c.wideEnough())
+}
