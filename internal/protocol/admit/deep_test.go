@@ -64,3 +64,20 @@ func TestAFarEndThatComesBackIntoHearingIsNoCollapse(t *testing.T) {
 		}
 	}
 }
+
+// Links that are chosen anew widen the cut, and no scan shows that.
+func TestADeepSiteClimbsToAWiderCutWithNoLeapPastIt(t *testing.T) {
+	const before, after = 800, 1000
+	f := newFunnel()
+	f.late = 3 * second
+	f.tamper = func(w *wire.Worst) { w.Queue = max(w.Queue, 0.1) } // some link of so many always has a few frames waiting
+	f.run(flatOut, before, time.Minute)
+	for range 60 {
+		if o := f.run(flatOut, after, 2*second); o.admitted > gentle*after {
+			t.Fatalf("by %v, %.0f a second went in for a cut of %d", f.now, o.admitted, after)
+		}
+	}
+	if o := f.run(flatOut, after, 20*second); o.crossed < 0.95*after {
+		t.Errorf("%.0f a second crossed a cut of %d", o.crossed, after)
+	}
+}
