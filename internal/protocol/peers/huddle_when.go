@@ -39,10 +39,16 @@ func (c *Chooser) joinsHuddles(now time.Duration) bool {
 	return (c.backlog.HoldingBack || c.backlog.limited()) && c.auction.toll < mostHuddleToll && c.isSteady(now)
 }
 
-// callsHuddles reports that this node would call one for a narrow cut. Where the view lacks most of those in reach, the site is too wide for a huddle to see across.
+// callsHuddles reports that this node would call one for a narrow cut.
 func (c *Chooser) callsHuddles(now time.Duration) bool {
-	heard := len(c.crowd.peers)
-	return c.backlog.limited() && heard > choicePerSlot*c.config.MaxLinks && 2*c.view.hidden < heard && c.joinsHuddles(now)
+	return c.backlog.limited() && c.isInAValley() && c.joinsHuddles(now)
+}
+
+// isInAValley reports that the view has most of those in reach, and goes on past them. A wider site is too wide for a huddle
+// to see across, and in a camp where all hear each other any cut is one swap from being widened.
+func (c *Chooser) isInAValley() bool {
+	v, heard := &c.view, len(c.crowd.peers)
+	return heard > choicePerSlot*c.config.MaxLinks && 2*v.hidden < heard && len(v.nodes)-1 > heard-v.hidden
 }
 
 // worthAHuddle is the width under which a cut is, and by what factor a plan must widen it.
