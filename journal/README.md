@@ -67,6 +67,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Settled links](settled-links.md) | Ask more of a bid once links have stood, and count no silence during a stall of the node itself. | A calmer mesh after a heal; no link lost when a machine stalls for 10 s |
 | [Raising the weakest cut](raising-the-weakest-cut.md) | Price a link by the cut that its loss would leave, and let every node lift its own weakest cut. It replaces the weights of the entries above. | A cut of 1,138 for 3,000 tablets, from 761, and a quarter more cut under churn |
 | [Trading links](trading-links.md) | Four tablets change partners. Not kept as it stands. | Long corridors gain, and dense sites lose |
+| [Huddles](huddles.md) | Changing many links at once, where single swaps stall. | See the entry. |
 
 ## Measuring a link
 
