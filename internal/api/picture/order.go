@@ -159,7 +159,7 @@ func (w *Word) Before(other *Word) bool {
 	}
 	isTimed := !w.isStampedLike(other) && (!w.Arrived.IsZero() || !other.Arrived.IsZero()) && !first.arrival().IsZero() && !last.arrival().IsZero()
 	mayHavePassed := last.hasWaited() || (first.isFromBranch() || last.isFromBranch()) && !last.isBuiltOn(first)
-	if isTimed && mayHavePassed && !first.isInDoubt() && !first.isSuperseded() && last.arrival().Before(first.arrival()) && !last.isRaisedAfter(first) {
+	if isTimed && mayHavePassed && !first.isInDoubt() && !first.isSuperseded() && last.arrival().Before(first.arrival()) && !last.isRaisedAfter(first) && !last.isHeardAfter(first) {
 		return !isBefore
 	}
 	return isBefore
@@ -168,6 +168,13 @@ func (w *Word) Before(other *Word) bool {
 // isRaisedAfter reports an alarm that its sender has timed after an end. A bridge's wall clock alone must not hide that.
 func (w *Word) isRaisedAfter(end *Word) bool {
 	return w.Kind == Alarm && (end.Kind == Cancellation || end.Kind == Deletion) && w.Event != nil && end.Event != nil && w.Event.Time.After(end.Event.Time)
+}
+
+// isHeardAfter reports that the stream had the other by then, by both of this one's clocks. That counts for more than
+// the clock of another bridge, which has the other arrive after it was published.
+func (w *Word) isHeardAfter(other *Word) bool {
+	isOthersClockAhead := w.Bridge != other.Bridge && !other.Time.IsZero() && other.Arrived.Sub(other.Time) > stampSlack
+	return isOthersClockAhead && w.Arrived.After(other.Time) && !w.Stamp.IsZero() && other.Time.Sub(w.Stamp.Time()) < stampSlack
 }
 
 func (w *Word) arrival() time.Time { return cmp.Or(w.Arrived, w.Time) }

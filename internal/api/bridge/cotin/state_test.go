@@ -186,3 +186,22 @@ func TestAnAlarmThatComesAfterADeletionStandsUntilTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletionThatHasWaitedEndsAnAlarmFromAClockThatIsAheadOnlyIfItWasHeardLater(t *testing.T) {
+	raised := time.Now()
+	for later, want := range map[time.Duration]int{time.Second: 1, -time.Second: 0} {
+		k, heard := &stateKeeper{stamper: newStamper()}, raised.Add(later)
+		stamp := tidecast.Stamp{Clock: tidecast.StampAt(heard).Clock, Run: 7}
+		k.take(tidecast.Event{Kind: tidecast.Reset})
+		for i, u := range []tidecast.Update{
+			{Label: tidecast.Label{Subject: "cot/u/alert"}, Body: cot.Stamp(eventFor("u", "alarm"), raised.Add(time.Hour)), Time: raised},
+			{Label: tidecast.Label{Subject: "cot/u/deleted", Stamp: stamp}, Body: cot.Stamp(eventFor("u", "deletion"), heard), Time: raised.Add(time.Minute)},
+		} {
+			u.Cursor.Seq = uint64(i + 1)
+			k.take(tidecast.Event{Kind: tidecast.Value, Update: u})
+		}
+		if k.take(tidecast.Event{Kind: tidecast.Exact}); len(k.removals()) != want {
+			t.Errorf("one that is heard %v later does not make %d removals", later, want)
+		}
+	}
+}
