@@ -92,7 +92,6 @@ func TestAStarvedTabletWhoseLinkIsFullSlowsThePost(t *testing.T) {
 	}
 }
 
-// journal/bugs/tablet-starved-from-its-start-is-left-behind.md
 func TestATabletStarvedFromItsStartSlowsThePostForAFullLink(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -101,7 +100,7 @@ func TestATabletStarvedFromItsStartSlowsThePostForAFullLink(t *testing.T) {
 	if read, accepted := pace(t, run, 4, 30, 45); read < 85 {
 		t.Errorf("the tablet read only %.0f a second, so its link was not full", read)
 	} else if accepted > 110 {
-		t.Skipf("the open bug shows: the post accepted %.0f a second", accepted)
+		t.Errorf("the post accepted %.0f a second", accepted)
 	}
 }
 

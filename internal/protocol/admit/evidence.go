@@ -17,7 +17,7 @@ const (
 	// A starved tablet's links are full from when they have brought brimShare over the last few seconds, until that is under ebbShare.
 	// Its bursts alone pass fullShare.
 	brimShare, ebbShare = 0.85, 0.8
-	// Frames that overflow a frozen node's queues talk its links' rates down to what it takes. Those are trusted only if it was late for under punctualShare.
+	// Frames that overflow a frozen node's queues talk its links' rates down to what it takes. A fall is believed only if it was late for under punctualShare.
 	punctualShare = 0.05
 	// Evidence lapses after provenFor seconds without it. New links are given linking seconds to show it.
 	provenFor = 3.0
@@ -47,7 +47,7 @@ type evidence struct {
 	starved bool
 
 	punctual float64 // seconds for which it has been run in time
-	rated    float64 // what its links could bring when it last was, or 0
+	rated    float64 // the most that its links have been rated at since it last was, or since its start
 	filled   float64 // the share of its links' rates that it takes in
 	brimming bool
 
@@ -82,6 +82,7 @@ func (e *evidence) followFill(dt, intake float64, self Own) {
 	} else if e.punctual > provenFor {
 		e.rated = self.Inflow
 	}
+	e.rated = max(e.rated, self.Inflow)
 	share := 0.0
 	if e.rated > 0 && self.Inflow > 0 && !self.InCrowd && !self.Overhears && self.Sharers == 0 {
 		room := cmp.Or(self.Supply, self.Inflow) * max(e.rated/self.Inflow, 1)
