@@ -18,6 +18,7 @@ type funnel struct {
 
 	late    time.Duration
 	members int     // on the roster
+	answers int     // to the post's poll
 	total   float64 // the goodput of the post's links
 	// spread hides the queue and the shortfall, as when the backlog lies along many cuts.
 	spread bool
@@ -98,5 +99,5 @@ func (f *funnel) report(cut float64) {
 	if f.metered {
 		f.total = min(max(f.total, f.pulse.Pace), cut)
 	}
-	f.pacer.Update(f.now, &f.pulse, Post{Goodput: f.total, Members: f.members, Overhears: f.overhears})
+	f.pacer.Update(f.now, &f.pulse, Post{Goodput: f.total, Members: f.members, Answered: f.answers, Overhears: f.overhears})
 }

@@ -63,3 +63,14 @@ func TestALargeSiteWhoseCountIsNeverWholeIsNotHeldToTheFirstCeiling(t *testing.T
 		}
 	}
 }
+
+func TestALargeSiteThatHasAnsweredThePollIsNotWaitedForAgain(t *testing.T) {
+	for answers, held := range map[int]bool{2000: true, 2990: false} {
+		f := newFunnel()
+		f.members, f.answers, f.late = 3000, answers, 200*time.Millisecond
+		f.run(flatOut, 1000, 5*second)
+		if o := f.run(flatOut, 1000, 2*second); o.admitted < 1.1*stretch*firstGuess != held {
+			t.Errorf("with %d answers from 3,000 members, the post admitted %.0f a second after 5 s", answers, o.admitted)
+		}
+	}
+}
