@@ -15,7 +15,8 @@ const callWindow = 8000
 type window struct {
 	start    uint64
 	wanted   *big.Int // has a bit for each member from start on whose answer is still to go upstream
-	upstream control.Port
+	// ways are the ports by which the call came, the first being upstream. Among a hundred hops, some link is replaced in every second.
+	ways []control.Port
 }
 
 // windows are those of one term's calls. A large site is called a window at a time, and the answers to one are still
@@ -26,14 +27,23 @@ func (ws *windows) open(next window) {
 	*ws = append(slices.DeleteFunc(*ws, func(w window) bool { return max(w.start, next.start)-min(w.start, next.start) < callWindow }), next)
 }
 
-func (ws *windows) closeTowards(port control.Port) {
-	*ws = slices.DeleteFunc(*ws, func(w window) bool { return w.upstream == port })
+// cameAgain notes another way back for a call.
+func (ws windows) cameAgain(start uint64, from control.Port) {
+	if i := slices.IndexFunc(ws, func(w window) bool { return w.start == start }); i >= 0 && !slices.Contains(ws[i].ways, from) {
+		ws[i].ways = append(ws[i].ways, from)
+	}
 }
 
-// wanting is the window that awaits a member's answer, or nil.
+func (ws windows) closeTowards(port control.Port) {
+	for i := range ws {
+		ws[i].ways = slices.DeleteFunc(ws[i].ways, func(way control.Port) bool { return way == port })
+	}
+}
+
+// wanting is the window that awaits a member's answer and has a way back, or nil.
 func (ws windows) wanting(voter site.ID) *window {
 	for i, w := range ws {
-		if place := uint64(voter) - w.start; place < callWindow && w.wanted.Bit(int(place)) == 1 {
+		if place := uint64(voter) - w.start; place < callWindow && len(w.ways) > 0 && w.wanted.Bit(int(place)) == 1 {
 			return &ws[i]
 		}
 	}
