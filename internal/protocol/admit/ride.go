@@ -56,7 +56,7 @@ func (d *ride) follow(r reading, fill, flow float64) (rate, open float64) {
 	}
 	rate = share * d.lasting
 	room := max(d.room, d.lasting*r.trip+max(restless*d.lasting, min(d.lasting, mostSurge)))
-	if d.earned = 0; d.on || vast && r.calm < long {
+	if d.earned = 0; d.on || vast {
 		d.earned = max(d.room, (r.trip+restless)*min(d.lasting, fastestRadios))
 	}
 	// At the start nothing has lasted yet. But one tablet with weak links must not hold up the many, and nor must

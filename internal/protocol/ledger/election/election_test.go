@@ -223,3 +223,28 @@ func TestACallForTheNextWindowLeavesTheAnswersToTheLastOnTheirWay(t *testing.T) 
 		t.Errorf("%d answers went the way of their call, and %d the other way", len(m.told[first]), len(m.told[second]))
 	}
 }
+
+func TestAnswersTakeTheNextWayThatTheirCallCameWhenALinkEnds(t *testing.T) {
+	const first, second, later = 1, 2, 3
+	nodes := ledgertest.Site(t, 5)
+	m, post, term := newMember(t, nodes, 1), nodes[0].Keys, packet.Term{Count: 1, Nonce: 1}
+	host{m}.Learn(0, post.SignBallot(term))
+	call := post.Sign(message.Call{Term: term, Round: 1}, big.NewInt(0b11110).Bytes())
+	answer := func(voter site.ID) {
+		m.HeardAnswer(0, nodes[voter].Keys.Sign(message.Answer{Poll: term, Voter: voter}, nil))
+	}
+	m.HeardCall(0, first, call)
+	m.HeardCall(0, second, call)
+	m.Work()
+	m.Left(first)
+	answer(2)
+	m.Left(second)
+	answer(3)
+	m.HeardCall(0, later, call)
+	answer(4)
+	for _, port := range []control.Port{first, second, later} {
+		if len(m.told[port]) != 1 {
+			t.Errorf("%d answers left by port %d", len(m.told[port]), port)
+		}
+	}
+}
