@@ -40,7 +40,7 @@ All are single simulated runs, of the 95th percentile for the worst healthy tabl
 
 Seeds 1 to 4, and 5 in churn, lack the second change. In the third row the post now waits for the far half, so it accepted 66,000 updates of 78,000, where it had accepted all and left that half behind. **In churn there is no gain on the whole.**
 
-At full size, with the post lost at 33 s and no other fault, the new post admitted 707 a second or more from its first second, and had cleared its pile 13 s after the loss. In the traced hour that took 37 s, with returns going on. The whole hour was not run again.
+At full size, with the post lost at 33 s and no other fault, the new post admitted 707 a second or more from its first second, and had cleared its pile 13 s after the loss. The worst tablet was never over 5.3 s stale. That run has neither the second change nor the fifth. In the traced hour the pile took 37 s, with returns going on. The whole hour was not run again.
 
 | valleys of 600 on 30 km, by seed | before, s | after, s |
 | --- | --- | --- |

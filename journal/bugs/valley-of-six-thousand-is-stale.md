@@ -21,3 +21,5 @@ Most of that is the start: the first post accepts nothing for 8 s, and then admi
 **At 9d2ed922,** with an unwatched takeover, a new seed is 4.7 s stale, and two valleys of 3,000 are 4.4 and 4.3 s. The aims are 3 and 2.5 s. [Those runs](../mass-returns.md#large-valleys-on-new-seeds) broke no promise. The test's own seed was not run again.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out absences and the choice of links. [A fluid model](../mass-returns.md#results) leaves only the trip and the 3.3 s of a takeover.
+
+**[A new post's first seconds](../riding-a-vast-site.md)** no longer leave a pile that lasts. With a takeover and no other fault, one run of 55 s was 5.1 s stale, with a median of 2.7 s. The whole hour was not run again. In it, a tenth of the tablets lose power in a burst, and readers then fall 5 to 7 s behind a post that is itself 4 s late.
