@@ -13,4 +13,4 @@
 
 **What failed.** Counting only neighbours that are ahead gave no evidence while the post kept the tablet level, so the post ran free for 6 s first. Trusting the present rates let a starved tablet hold the post to 565 on links of 800: its overflowing queues had pulled their rates down to 610.
 
-**What it cost.** A starved tablet may hold the post to 80% of what its links carry. One that is [starved from its start](tablet-starved-from-its-start-is-left-behind.md) is still left behind.
+**What it cost.** A starved tablet may hold the post to 80% of what its links carry. One that is [starved from its start](tablet-starved-from-its-start-is-left-behind.md) was still left behind.

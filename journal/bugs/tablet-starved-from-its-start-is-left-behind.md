@@ -1,12 +1,15 @@
-# A tablet that is short of processor time from its start does not slow the post, though its link is full
-- State: open
+# A tablet that was short of processor time from its start did not slow the post, though its link was full
+- State: fixed
 - Kind: promise
 - Case: none
-- Found by: a developer (a model), while fixing the bug below
-- Test: `TestATabletStarvedFromItsStartSlowsThePostForAFullLink` in `internal/lab/sim`, which skips while it shows
+- Found by: a developer (a model), while fixing [another bug](busy-tablet-with-a-full-link-is-left-behind.md)
+- Test: `TestATabletStarvedFromItsStartSlowsThePostForAFullLink`
 
-It is what is left of [a fixed bug](busy-tablet-with-a-full-link-is-left-behind.md). A starved tablet shows that its links are full against the rates that they had while it was run in time. One that never was has no such rates, so it falls behind for as long as the load is above its links. It loses nothing.
+**How it showed.** It read about 100 a second on a link of 100, and the post went on at 250.
 
-By reading, the same holds if its links slow down or are lost while it is starved, and in a crowd.
+**Cause.** A starved tablet shows that its links are full against the rates that they had while it was run in time, since frames that overflow its queues pull later rates down. One that never was had no such rates.
 
-The rates measured meanwhile cannot stand in, since frames that overflow its queues pull them down to whatever it takes. A fix must tell those losses from the link's own.
+**Fix.** It goes by the most that its links have been rated at since then, or since its start. Overflow can only lower a rate, so the best is the links' own.
+With 18 mixes of freezes, queues and loss, the post slowed in 17. In the other the tablet lost frames in every freeze, and read 93. With links to spare, it slowed the post in none of 6.
+
+**What it cost.** As for any starved tablet, it may hold the post to 80% of what its links carry. [Links that narrow meanwhile](starved-tablet-whose-links-narrow-is-left-behind.md) are still not noticed.
