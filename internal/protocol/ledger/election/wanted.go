@@ -13,8 +13,8 @@ const callWindow = 8000
 
 // window is the members whose answers one call asked for, and the way back for those.
 type window struct {
-	start    uint64
-	wanted   *big.Int // has a bit for each member from start on whose answer is still to go upstream
+	start  uint64
+	wanted *big.Int // has a bit for each member from start on whose answer is still to go upstream
 	// ways are the ports by which the call came, the first being upstream. Among a hundred hops, some link is replaced in every second.
 	ways []control.Port
 }
