@@ -37,7 +37,7 @@ At first that term won at the heal like any other, so [one spare could strand th
 | The post outbids it, and nothing else changes. | Every tablet that the news passes has changed sides by then, and its readers get two notices. |
 | Nodes hold out while the post outbids it. | Chosen. The highest term still wins. In the test of nine nodes the post pauses for 95 ms. |
 
-The opening says that the term is lone, and such a term never accepts anything. A node whose mark is beyond its fork stays in its own history for 15 s.
+The opening says that the term is lone, and such a term never accepts anything. A node whose mark is beyond its fork stays in its own history for 15 s, or [longer while it has no way to its post](bugs/lone-spare-gives-a-passing-tablet-two-branches.md).
 The post that it deposed bids in the next stride, and opens a sure term on its own panel. No other candidate may do that, since a voter that has entered the lone term no longer tells what it held before.
 A lone post that has restarted would open an ordinary term on the first two answers, so it too waits 15 s when a voter's history has gone on.
 

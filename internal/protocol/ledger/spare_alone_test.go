@@ -203,3 +203,29 @@ func TestALoneTermDeposesNoQuietPost(t *testing.T) {
 	s.run(time.Second)
 	s.await("the post, with every update", 30*time.Second, func() bool { return s.accepting(5) && s.lacking(5) == 0 })
 }
+
+func TestAVisitToALoneSpareTakesNothingFromATabletsReader(t *testing.T) {
+	for _, visit := range []time.Duration{5 * time.Second, 20 * time.Second, 40 * time.Second} {
+		s := loneTerm(t, 0)
+		last := s.nodes[1].ledger.notifier.Delivered
+		readFor := func(span time.Duration) {
+			for end := s.now + span; s.now < end; s.run(50 * time.Millisecond) {
+				if _, err := s.nodes[1].ledger.readOn(new(Progress), last, 1, nil); err != nil {
+					t.Fatalf("with a visit of %v, the reader gets: %v", visit, err)
+				}
+			}
+		}
+		s.partition(0, 1)
+		readFor(visit)
+		s.crash(0)
+		readFor(3 * (visit - 5*time.Second)) // on its way, with no link
+		s.partition(0)
+		readFor(time.Minute)
+	}
+}
+
+func TestATabletThatStaysWithALoneSpareSharesItsUpdatesWithinAMinute(t *testing.T) {
+	s := loneTerm(t, 0)
+	s.partition(0, 1)
+	s.await("every update", 50*time.Second, func() bool { return s.lacking(0)+s.lacking(1) == 0 })
+}

@@ -1,16 +1,40 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"tidecast/internal/protocol/ledger/election"
 	"tidecast/internal/protocol/ledger/lineage"
 )
 
+// longestVisit bounds a wait beside a lone post, which is owed the node's updates within a minute, and must first renumber them.
+const longestVisit = 45 * time.Second
+
 // holdout is a node's wait for its post to outbid a lone term.
 type holdout struct {
 	against TermID
-	until   time.Duration
+	// linked is the time that it has had any link for, and hopeful that with one which may lead to its post. They are as of at.
+	linked, hopeful, at time.Duration
+}
+
+func (h *holdout) isOver() bool {
+	return h.hopeful >= election.OutbidPatience || h.linked >= longestVisit
+}
+
+// countHoldout leaves out the time in which the node's post cannot have heard the news from it.
+func (l *Ledger) countHoldout(now time.Duration, lone *lineage.Term) {
+	h := &l.holdout
+	if h.against != lone.Term {
+		*h = holdout{against: lone.Term, at: now}
+	}
+	if len(l.neighbours) > 0 {
+		h.linked += now - h.at
+	}
+	if l.election.OpenedHere() || slices.ContainsFunc(l.neighbours, func(n *neighbour) bool { return n.id != lone.Holder }) {
+		h.hopeful += now - h.at
+	}
+	h.at = now
 }
 
 // holdsOut keeps a term that has accepted nothing from stranding what a working post has accepted. The node stays
@@ -22,13 +46,11 @@ func (l *Ledger) holdsOut(now time.Duration, newest *lineage.Term) bool {
 	if l.election.SawOpen(newest.Term) {
 		return false
 	}
-	if l.holdout.against != newest.Term {
-		l.holdout = holdout{newest.Term, now + election.OutbidPatience}
-	}
-	if l.election.OutbidLone(now); now >= l.holdout.until {
+	l.countHoldout(now, newest)
+	if l.election.OutbidLone(now); l.holdout.isOver() {
 		return l.election.Resuming()
 	}
-	l.choresBy(l.holdout.until)
+	l.choresBy(now + min(time.Second, election.OutbidPatience-l.holdout.hopeful))
 	return true
 }
 

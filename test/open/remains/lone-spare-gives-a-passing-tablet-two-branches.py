@@ -1,4 +1,4 @@
-"""A replaced post is alone, and renumbers its branch. A tablet leaves the working post, spends 30 s beside that one, and returns.
+"""A replaced post is alone, and renumbers its branch. A tablet leaves the working post, spends a minute beside that one, and returns.
 
 Its reader should get the working post's order once, and no notice. `control` keeps the tablet away from everybody."""
 import time
@@ -21,7 +21,7 @@ post(m, 3, "evacuate", subject="orders/1", urgent="true")
 level(m, 3, 6)
 reader = Reader(m, 6, "--cross-branch")
 m.split(*([[0], [6]] if CONTROL else [[0, 6]]), [7], [1, 2])
-until(lambda: reader.notices, 30)
+until(lambda: reader.notices, 60)
 time.sleep(3)
 m.split([0], [7], [1, 2])
 assert until(lambda: m.status(6)["term"] == m.status(3)["term"] and "evacuate" in names(m, 6), 60)
