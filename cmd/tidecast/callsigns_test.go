@@ -130,6 +130,27 @@ func TestWhatOutlastsAShiftTakesNoCallSign(t *testing.T) {
 	mustRunAt(t, post, "publish", "--subject", "devices/ANDROID-1", "Boat 9 [tablet-3]")
 }
 
+func TestNoCallSignIsThePostsOrASparesName(t *testing.T) {
+	t.Parallel()
+	mesh, _ := startWithSpare(t, 5)
+	post := mesh.Nodes[0]
+	post.Await("the spare", func(tidecast.Status) bool {
+		members, _ := post.Members()
+		return slices.ContainsFunc(members, func(m tidecast.Member) bool { return m.Name == "tablet-4" && m.Appointed })
+	})
+	mustRunAt(t, post, "crew", "tablet-4", "--call-sign", "Shelter", "--off-duty")
+	for _, name := range []string{"tablet-4", "Tablet-4", "post"} {
+		_, err := runAt(t, post, "crew", "tablet-1", "--call-sign", name)
+		refusedWith(t, err, "the name of a post or spare")
+	}
+	mustRunAt(t, post, "crew", "tablet-1", "--call-sign", "Shelter")
+	mustRunAt(t, post, "crew", "tablet-2", "--off-duty")
+	mustRunAt(t, post, "crew", "tablet-3", "--call-sign", "tablet-2")
+	_, err := runAt(t, post, "site", "spare", "--dir", string(mesh.Office), "[tablet-2]")
+	refusedWith(t, err, "another tablet's call sign")
+	mustRunAt(t, post, "site", "spare", "--dir", string(mesh.Office), "[tablet-3]")
+}
+
 func TestAnObserverIsNotMadeASpareUnawares(t *testing.T) {
 	t.Parallel()
 	mesh, post := startAccepting(t, 4)

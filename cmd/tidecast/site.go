@@ -85,6 +85,8 @@ func nameToAppoint(ctx context.Context, office enrol.Office, node *client.Client
 	if member, _ := authority.Find(name); err == nil && changes.IsMarkedObserver(member.Name) {
 		err = fmt.Errorf("%q is an observer, and a spare can never be one: the post would wait for its link from then on. "+
 			"Choose another tablet, or first run `tidecast crew %q --no-observer`", member.Name, site.Exactly(member.Name))
+	} else if err == nil && changes.IsCallSign(member.Name) && !site.SameName(changes.CallSign(member.Name), member.Name) {
+		err = fmt.Errorf("%q is another tablet's call sign, and a spare's name must mean no other. Choose another tablet, or first rename that one", member.Name)
 	}
 	return name, err
 }

@@ -233,6 +233,8 @@ func (d *Directory) checkCallSign(own *listing, value string, standing Standings
 		return checkEnding(value)
 	case key == own.signKey && len(d.bySign[key]) == 1:
 		return CheckName(value)
+	case key != AddressKey(own.Name) && d.isOfAPost(key, standing):
+		return fmt.Errorf("%q is the name of a post or spare, which must mean that one even to a node that is cut off: choose another call sign", value)
 	case d.isOfUnlisted(key):
 		return fmt.Errorf("%q is the call sign of a tablet that this post's roster.key lacks", value)
 	case slices.ContainsFunc(d.byTeam[key], func(e *listing) bool { return e != own && !standing.HasLeft(&e.Member) }):
@@ -248,6 +250,12 @@ func (d *Directory) checkCallSign(own *listing, value string, standing Standings
 		}
 	}
 	return CheckName(value)
+}
+
+// isOfAPost is true of an enrolled name that `site revoke` takes as it is at any node, since a lost post is revoked just when none is heard.
+func (d *Directory) isOfAPost(key string, standing Standings) bool {
+	enrolled := d.byName[key]
+	return len(enrolled) > 0 && standing.IsAppointed(&enrolled[len(enrolled)-1].Member)
 }
 
 func checkEnding(name string) error {
