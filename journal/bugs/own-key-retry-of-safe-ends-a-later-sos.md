@@ -11,6 +11,6 @@
 
 **Fix.** In the first hour of a disk that has joined a running site, the tablet flags such an end, and the post marks it `may_repeat`. No screen or list lets that end a call. The first fix marked every end that did not say `new=true`, and a load script showed that a program with keys of its own could then never end its SOS.
 
-[Other values, later retries and restored disks](retry-that-the-log-cannot-date-stands-as-new.md) still have no mark.
+[Some other retries](retry-that-the-log-cannot-date-stands-as-new.md) still have no mark.
 
 **What it cost.** In that hour, a program with keys of its own must say `new=true` on its first try of an end. A try has one more field, which earlier releases pass on.

@@ -24,4 +24,9 @@ That evidence first lived in the gate's memory, so a later post missed most of i
 **A second reader upholds this** proof where nothing names the first try, which is all that is left.
 Another (a model) found that a hole could hide a date. The retry is then marked `may_repeat`, and is dated once the hole is filled (`TestADateInAHoleStillDatesItsRetry`).
 
-**Open again.** The order cannot be known, but the post can notice the doubt: such a try has no stamp in its key, and does not say that it is the first. [It now marks an end of a call](own-key-retry-of-safe-ends-a-later-sos.md) for that, in a replaced disk's first hour. Any other value still replaces the later one with no mark, which the script shows. So does an end that is retried later, or from a restored disk.
+**Open again.** The order cannot be known, but the post can notice the doubt: such a try has no stamp in its key, and does not say that it is the first. [It now marks an end of a call](own-key-retry-of-safe-ends-a-later-sos.md) for that, in a replaced disk's first hour.
+
+**Mended further.** Until that disk's node restarts, it also marks such a try, however late, if the last report on its subject was surely new. So an old "safe" ends no SOS from a screen or from `send` with no key (`TestWhatMayBeALostCardsRetryIsInDoubtOverASurelyNewReportHoweverLate`).
+The cost is that a program which never says `new=true` cannot end such an SOS there at its first try.
+
+**What is left.** There is no mark if the later value was itself under an own key, which the script shows, nor after a restart, or from a restored disk.

@@ -1,4 +1,4 @@
-"""A boat that is cut off queues "open" under its program's own key, and its card is replaced. It reports "closed", and the program retries "open".
+"""A boat that is cut off queues "open" under its program's own key, and its card is replaced. The program reports "closed" under another, and retries "open".
 
 The state should keep "closed", or mark "open". `control` lets the node draw the key."""
 import json
@@ -6,7 +6,7 @@ import shutil
 import time
 
 from scenes import begin, held
-from common import level, must, names, site
+from common import level, names, site
 from stage import CONTROL, finish, until
 
 m = begin(site(4))
@@ -19,7 +19,8 @@ shutil.rmtree(m.log(3))
 m.split()
 m.start(3)
 level(m, 0, 3)
-must(m, 3, "send", "--wait", "--subject", "road", "closed")
+assert m.ask(3, "/v1/outbox?subject=road", b"closed", {"Idempotency-Key": "boat-report-18"}).status == 200
+assert until(lambda: "closed" in names(m, 0), 30)
 assert m.ask(3, "/v1/outbox?subject=road", b"open", headers).status == 200
 assert until(lambda: "open" in names(m, 0), 30)
 time.sleep(2)

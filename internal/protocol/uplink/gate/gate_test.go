@@ -476,7 +476,7 @@ func FuzzParcel(f *testing.F) {
 
 func TestAnEndThatMayBeAForgottenRetryIsMarked(t *testing.T) {
 	r := newRig(t)
-	r.bring(r.boat, r.note(1, func(h *try.Head) { h.MayBeOldEnd = true }), 0)
+	r.bring(r.boat, r.note(1, func(h *try.Head) { h.MayUndo = true }), 0)
 	r.want("1 may repeat")
 }
 

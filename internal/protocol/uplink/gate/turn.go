@@ -195,7 +195,7 @@ func (g *Gate) judgeRepeat(now time.Duration, a *arrival, hidden bool) (mayRepea
 	stream, wait := g.config.Stream, patience
 	if !hidden && stream.HasRead(stream.SharedPackets(a.Heard)) {
 		if a.First || stream.HasRead(0) {
-			return a.MayBeOldEnd, false
+			return a.MayUndo, false
 		}
 		if a.Urgent {
 			wait = keyPatience

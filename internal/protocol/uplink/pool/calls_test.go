@@ -145,8 +145,28 @@ func TestAnEndIsInDoubtOnlyIfItsFirstTryMayHaveBeenMissed(t *testing.T) {
 	} {
 		n := newTablet(t)
 		n.send(Report{Body: crew.Report{Kind: crew.Safe}.Encode(), Subject: "sos", Key: c.prepare(n), New: c.isNew})
-		if got := n.sending()[0].MayBeOldEnd; got != c.want {
+		if got := n.sending()[0].MayUndo; got != c.want {
 			t.Errorf("%s, its doubt is %v", name, got)
+		}
+	}
+}
+
+func TestWhatMayBeALostCardsRetryIsInDoubtOverASurelyNewReportHoweverLate(t *testing.T) {
+	for name, c := range map[string]struct{ sure, retry []byte }{
+		"an end":  {crew.Report{Kind: crew.SOS}.Encode(), crew.Report{Kind: crew.Safe}.Encode()},
+		"a value": {[]byte("closed"), []byte("open")},
+	} {
+		for _, isFounding := range []bool{false, true} {
+			for _, isNew := range []bool{false, true} {
+				n := newTablet(t)
+				n.isFounding, n.now = isFounding, n.now+2*time.Hour
+				n.send(Report{Body: c.sure, Subject: "sos"})
+				n.accept()
+				n.send(Report{Body: c.retry, Subject: "sos", Key: "own", New: isNew})
+				if got := n.sending()[0].MayUndo; got != (!isFounding && !isNew) {
+					t.Errorf("%s: on the site's first card %v, and said to be new %v, its doubt is %v", name, isFounding, isNew, got)
+				}
+			}
 		}
 	}
 }

@@ -67,8 +67,11 @@ func (p *Pool) open(now time.Duration) {
 // mayReplaceAnother reports that programs may still be retrying what they gave to an earlier disk of this member's.
 func (p *Pool) mayReplaceAnother(now time.Duration) bool {
 	const longestRetry = time.Hour
-	return p.disk.wasBlank && !p.Stream.SawFounding() && now < p.disk.openedAt+longestRetry
+	return p.mayFollowAnother() && now < p.disk.openedAt+longestRetry
 }
+
+// mayFollowAnother is true of a blank disk that has joined a running site.
+func (p *Pool) mayFollowAnother() bool { return p.disk.wasBlank && !p.Stream.SawFounding() }
 
 // load adds what the disk has not given before.
 func (p *Pool) load(now time.Duration) {

@@ -82,9 +82,15 @@ func (p *Pool) Send(now time.Duration, report Report, done func(Entry, error)) {
 		head.Stamp = p.clock.placeOfDraft(stamp)
 	}
 	head.Bare = report.Key != "" && head.Stamp.IsZero() && (!isDrawn || !head.First)
-	head.MayBeOldEnd = kind == distress.End && head.MayBeOlder() && (isDrawn || p.mayReplaceAnother(now))
+	head.MayUndo = head.MayBeOlder() && (kind == distress.End && (isDrawn || p.mayReplaceAnother(now)) || kind != distress.Raise && !isDrawn && p.mayUndoNewValue(report))
 	it := p.queue(now, head, slices.Clone(report.Body))
 	it.callers, it.isNew = append(it.callers, done), true
+}
+
+// mayUndoNewValue is true where an earlier disk may have had a report's first try, and this one's last on its subject is surely no retry.
+func (p *Pool) mayUndoNewValue(report Report) bool {
+	subject, _ := try.PlaceSubject(p.Identity.Name, report.Subject, len(report.Body))
+	return p.mayFollowAnother() && p.lookout.values[subject] != nil
 }
 
 // keyedID lets the post find a retry out, when the node no longer can. It covers the content, so that a key which is used again loses nothing.

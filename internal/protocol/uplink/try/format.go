@@ -43,7 +43,7 @@ func (t *Try) Size() int {
 
 // fields has a packet.Label for the rest of h.
 func (h *Head) fields(label *[]byte) tagged.List {
-	return tagged.List{&h.ID, &h.Urgent, &h.First, &h.Bare, label, &h.After, &h.AfterRun, &h.MayBeOldEnd}
+	return tagged.List{&h.ID, &h.Urgent, &h.First, &h.Bare, label, &h.After, &h.AfterRun, &h.MayUndo}
 }
 
 // Append writes h as a try holds it. It must have passed Check.

@@ -57,8 +57,8 @@ type Head struct {
 	First bool
 	// Bare says that its key holds no stamp, so that a forgotten retry would get a new one.
 	Bare bool
-	// MayBeOldEnd says that it ends a call, and that its author has cause to think that a later call may have followed its first try.
-	MayBeOldEnd bool
+	// MayUndo says that its author has cause to think that it would end a call, or replace a value, which followed its first try.
+	MayUndo bool
 	// MayPass says that the author could not read all its files, which may have a report that should come first.
 	MayPass bool
 	// Resends is the name of the report that this one sends again with a new stamp.
