@@ -108,8 +108,6 @@ type watcher struct {
 	told  Event  // the last
 	whole bool   // it has said so, since the last Exact or Reset
 	paged uint64 // as it was last told
-	// overdue is zero, or a time that the post has passed unheard. What has expired by then is still in the table.
-	overdue time.Time
 
 	// Unless both are nil, one of these comes before its next turn.
 	changed <-chan struct{}
@@ -130,13 +128,15 @@ func (w *watcher) next(ctx context.Context) (news ledger.TableNews, _ error) {
 		return news, ctx.Err()
 	}
 	err := w.turns.takeTurn(ctx, func(now time.Duration) (busy bool, _ error) {
-		news = n.core.ReadTable(now, &w.place, w.turns.turnIsOver)
-		if w.place.OnlyExact && !n.core.Touch(now).Live {
-			w.overdue = n.core.Ledger().PostNow(now)
+		if w.place.Unheard = (time.Time{}); !n.core.Touch(now).Live {
+			w.place.Unheard = n.core.Ledger().PostNow(now)
 		}
+		news = n.core.ReadTable(now, &w.place, w.turns.turnIsOver)
 		if !news.Paused {
 			if w.changed = n.changed.next(); news.Behind || n.seen.listening {
 				w.poll = time.After(gapPoll)
+			} else if news.Expires {
+				w.poll = time.After(time.Second)
 			}
 		}
 		if n.core.Ledger().Deadline() <= now {
@@ -164,9 +164,6 @@ func (w *watcher) tell(ctx context.Context, news ledger.TableNews, yield func(Ev
 		if stint += valueBytes + len(u.Body); stint > stintBytes {
 			stint = 0
 			w.turns.node.giveWay(ctx)
-		}
-		if u.Label.Expires > 0 && u.Label.Sender == "" && !u.Time.IsZero() && w.overdue.After(u.Time.Add(u.Label.Life())) {
-			continue
 		}
 		if w.turns.node.noteOrder(u); !say(Event{Kind: Value, Update: w.turns.node.updateFor(u)}) {
 			return false

@@ -31,3 +31,28 @@ func TestWhatHasExpiredLeavesTheStateOfATabletThatIsCutOff(t *testing.T) {
 		return state.Values[0].Subject == "lasting"
 	})
 }
+
+func TestAWatcherOnATabletThatIsCutOffHearsOfAnExpiry(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	mesh, ctx := meshtest.Start(t, 3), meshtest.Context(t)
+	post, boat := mesh.Nodes[0], mesh.Nodes[1]
+	label := func([]byte) (tidecast.Label, error) {
+		return tidecast.Label{Subject: "weir", Expires: 20 * time.Second}, nil
+	}
+	if _, err := post.PublishBatch(ctx, tidecast.Batch{Bodies: [][]byte{[]byte("level")}, Label: label}); err != nil {
+		t.Fatal(err)
+	}
+	boat.Await("the value", func(s tidecast.Status) bool { return s.Delivered == 1 })
+	post.Stop()
+	hadValue := false
+	for event, err := range boat.Watch(ctx, "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		// A slow machine may begin to watch after the expiry.
+		if hadValue = hadValue || event.Subject == "weir"; event.Removes || event.Kind == tidecast.Exact && !hadValue {
+			return
+		}
+	}
+}

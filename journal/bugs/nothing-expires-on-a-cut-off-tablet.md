@@ -1,15 +1,16 @@
-# A reader that watches the state of a tablet that is cut off hears of no expiry
+# A reader that watched the state of a tablet that was cut off heard of no expiry
 
-- State: open
+- State: fixed
 - Kind: wrong
 - Case: none
 - Found by: a reader (a model) of the manual and the journal
-- Test: `test/open/remains/nothing-expires-on-a-cut-off-tablet.py`. The part that is fixed has `TestWhatHasExpiredLeavesTheStateOfATabletThatIsCutOff`
+- Test: `TestAWatcherHearsOfExpiriesWithNoPostAndGetsBackWhatThePostHasKept`, `TestAWatcherOnATabletThatIsCutOffHearsOfAnExpiry`, `TestWhatHasExpiredLeavesTheStateOfATabletThatIsCutOff`
 
-**How it shows.** Half a minute after a reading had expired, `tidecast state --watch` on such a tablet had not said so.
+**How it showed.** Half a minute after a reading had expired, `tidecast state --watch` on such a tablet had not said so.
 
 **Cause.** Values expire by the post's time, which comes with the stream.
 
-**Mended for a single reading.** With no post in touch, `state` and `GET /v1/state` leave out what has expired by the post's last time plus what the tablet's steady clock has counted since. That is never early. It is late by any time for which the tablet was off.
+**Fix.** With no post in touch, a tablet adds what its steady clock has counted to the post's last time. Every reader of the state goes by that, so a watcher gets a removal within a second.
+The table itself does not change. If the post is heard again and has kept a value, as after its clock was put back, the watcher gets that value again.
 
-**What is left.** A watcher would need a removal that no packet backs, and the value again if the post's clock proves to have been put back.
+**What it cost.** A watcher wakes once a second while any value has an expiry. It can get a removal a second time, when the post's packet comes. Expiry is still late by any time for which the tablet was off.

@@ -18,7 +18,10 @@ type Watch struct {
 	Unsettled bool
 	// Stalled says that no post is heard and nothing comes. It is then given a Partial table, rather than wait for what no node in reach has.
 	Stalled bool
+	// Unheard is zero while the post is in touch, and otherwise a time that it has passed. What has expired by then is still in the table.
+	Unheard time.Time
 
+	ended time.Time    // it has none of the values that expire by then
 	table *table.Table // of which it has had view
 	view  *table.Loan
 	due   uint64 // the packets that were accepted when it first saw that table
@@ -45,6 +48,8 @@ type News struct {
 	Time           time.Time
 	// Behind says that it should ask again several times a second.
 	Behind bool
+	// Expires says that it should ask again every second, since a value may expire with no packet to say so.
+	Expires bool
 }
 
 // Serve does a turn's work for a reader, and reports whether more is ready.
@@ -60,7 +65,7 @@ func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 	marked := k.history.Marked()
 	if w.table != k.Table || w.MustStartAgain() {
 		news.Reset = w.view != nil
-		w.table, w.view, w.due = k.Table, nil, marked
+		w.table, w.view, w.due, w.ended = k.Table, nil, marked, time.Time{}
 	}
 	if k.term == nil {
 		news.Behind = true
@@ -81,8 +86,47 @@ func (k *Keeper) Tell(w *Watch, made uint64) (news News) {
 		news.Paged = k.pagedUpdates
 	}
 	news.Behind = !news.Exact || k.At < marked || len(k.holes.missing) > 0
-	if w.view.IsBehind(k.Table) && (news.Exact || !w.OnlyExact) {
-		w.view, news.Changes = k.Table.Since(w.view, w.Prefix)
+	if _, news.Expires = k.Table.NextDue(); news.Exact || !w.OnlyExact {
+		news.Changes = w.changes(news.Exact)
 	}
 	return news
+}
+
+// changes ends values by the post's unheard time. Once the table is exact and the post is heard, it gives back any that the post has kept.
+func (w *Watch) changes(isExact bool) iter.Seq2[string, table.Entry] {
+	before, isFirst := w.ended, w.view == nil
+	var crossed []string
+	switch {
+	case w.Unheard.After(before) && isFirst:
+		w.ended = w.Unheard
+	case w.Unheard.After(before):
+		w.ended, crossed = w.Unheard, w.table.DueBetween(before, w.Unheard, w.Prefix)
+	case w.Unheard.IsZero() && isExact && !before.IsZero():
+		w.ended, crossed = time.Time{}, w.table.DueBetween(time.Time{}, before, w.Prefix)
+	}
+	changed := func(func(string, table.Entry) bool) {}
+	if w.view.IsBehind(w.table) {
+		w.view, changed = w.table.Since(w.view, w.Prefix)
+	} else if len(crossed) == 0 {
+		return nil
+	}
+	view, ended := w.view, w.ended
+	return func(yield func(string, table.Entry) bool) {
+		tell := func(subject string, e table.Entry) bool {
+			if e.HasExpired(ended) {
+				return isFirst || yield(subject, "")
+			}
+			return yield(subject, e)
+		}
+		for subject, e := range changed {
+			if !tell(subject, e) {
+				return
+			}
+		}
+		for _, subject := range crossed {
+			if e := view.Get(subject); view.IsGone() || !tell(subject, e) {
+				return
+			}
+		}
+	}
 }

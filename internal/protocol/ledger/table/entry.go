@@ -195,6 +195,11 @@ func (e Entry) value() Entry {
 	return e.alone()
 }
 
+// HasExpired reports that it is a value whose time is up by then.
+func (e Entry) HasExpired(by time.Time) bool {
+	return e != "" && !e.Removes() && 0 < e.deadline() && e.deadline() <= by.UnixMilli()
+}
+
 // deadline is in milliseconds since 1970, or 0 for none.
 func (e Entry) deadline() int64 {
 	if e.IsReport() {

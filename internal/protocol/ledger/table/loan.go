@@ -45,7 +45,7 @@ func (t *Table) Since(old *Loan, prefix string) (*Loan, iter.Seq2[string, Entry]
 			subjects = inOrder(changed, prefix)
 		}
 		for subject := range subjects {
-			e, was := now.get(subject), old.get(subject)
+			e, was := now.Get(subject), old.Get(subject)
 			if old.IsGone() {
 				now.view.Store(nil)
 			}
@@ -105,7 +105,8 @@ func (l *Loan) look() View {
 	return View{}
 }
 
-func (l *Loan) get(subject string) Entry { return l.look().Get(subject) }
+// Get returns a subject's entry, or "", which means nothing if the loan IsGone afterwards.
+func (l *Loan) Get(subject string) Entry { return l.look().Get(subject) }
 
 func (l *Loan) firstFrom(subject string) string {
 	for p := range l.look().from(subject) {

@@ -3,6 +3,7 @@ package table
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 	"strings"
@@ -149,6 +150,19 @@ func (t *Table) Due(by time.Time) (due []Entry) {
 		return isDue
 	})
 	return due
+}
+
+// DueBetween lists the subjects under a prefix whose values outlast one time and not a later one.
+func (t *Table) DueBetween(after, by time.Time, prefix string) (subjects []string) {
+	first := key("") + packed(binary.AppendUvarint(nil, uint64(max(0, after.UnixMilli())+1))) + "\x00"
+	t.expiring.AscendGreaterOrEqual(first, func(p packed) bool {
+		isDue := p.deadline() <= by.UnixMilli()
+		if isDue && strings.HasPrefix(p.subject(), prefix) && !t.removals.Has(p) {
+			subjects = append(subjects, p.subject())
+		}
+		return isDue
+	})
+	return subjects
 }
 
 // NextDue is when the first entry's time is up, if any has an expiry.
