@@ -13,3 +13,6 @@
 **Mended in part.** The state now calls itself partial while such a branch waits, where it used to pass for exact. That is only a warning.
 
 **What a cure needs.** The holders would go on serving their branch until a post is in reach. That has not been tried.
+
+By reading, it would not pass the case, which also wants the order in the newcomer's stream. The newcomer has delivered another update under that number, and none of the three has a post's key, so it is [a side that must wait](../a-post-for-every-branch.md#what-is-left).
+The holders would also go without the promoted side's orders, which they now get. To give all three both needs a way to show accepted updates with no number.
