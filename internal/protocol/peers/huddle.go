@@ -38,7 +38,9 @@ type huddle struct {
 	called  uint64 // how many this node has
 	vain    int
 	quietTo time.Duration // it calls none before
-	churnTo time.Duration // it takes no part before
+	// It is eager up to eagerTo, for the auction's stir of that moment.
+	stirredAt, eagerTo time.Duration
+	churnTo            time.Duration // it takes no part before
 }
 
 func (h *huddle) awaitsPlan(now time.Duration, of topic) bool {
@@ -160,7 +162,7 @@ func (c *Chooser) heardPlan(now time.Duration, from control.Port, p rewiring) {
 	h.planned, h.answers = true, nil
 	c.tellAllBut(from, planMessage, p.appendTo(nil))
 	if len(p.adds) == 0 {
-		if c.isEager(now) { // it may only have lacked members that were in another
+		if now < h.eagerTo { // it may only have lacked members that were in another
 			h.vain = 0
 		}
 		h.boundTo, h.quietTo, h.vain = now, now+restTime<<h.vain, min(h.vain+1, vainDoublings)

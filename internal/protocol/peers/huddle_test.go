@@ -95,3 +95,18 @@ func TestFalsePlansCostANodeOnlyAFewLinks(t *testing.T) {
 		t.Errorf("it gave up %d links, and %d tablets are detached", obeyed, m.stream.detached)
 	}
 }
+
+// The load passes the cut long after the last change, and by too little to count as a surge.
+func TestHuddlesStartWhenALoadCreepsPastTheCut(t *testing.T) {
+	m := lossyCorridor(t, "380", "")
+	m.runTo(80)
+	m.scenario.Load[0].PPS = 560
+	m.expect(110, 540)
+}
+
+// Two crews are joined by one link. A huddle in the large one would fill up with its own members.
+func TestADenseCrewLeavesItsCrossingsToSwaps(t *testing.T) {
+	longtest.Only(t)
+	m := newMesh(t, "{seed: 502, nodes: 300, layout: {kind: crews}, duration: 1h, load: [{pps: max}], radio: {loss: 0.01, jitter: 2ms, rate_by_range: [[120, 400], [600, 40]]}}")
+	m.expect(55, 185)
+}

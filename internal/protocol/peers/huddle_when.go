@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// For eagerTime after it was stirred, a node calls a huddle for any cut under wideShare of what links at the top rate would bring it.
+	// Once it has been stirred, then for eagerTime a node calls a huddle for any cut under wideShare of what links at the top rate would bring it.
 	// A stream shows only its narrowest cut, and a long valley has dozens that are little wider.
 	eagerTime, wideShare = 15 * time.Second, 0.72
 	// After that the cut must be full: under fullTimes the lasting pace. A plan holds up the stream for seconds.
-	fullTimes = 1.08
+	fullTimes = 1.1
 	// A plan must widen the cut by planGain, until the node has settled.
 	planGain = 1.05
 	// A cut is believed down to this share of what seems to be carried, since both ends' measures err and the lower counts.
@@ -44,18 +44,18 @@ func (c *Chooser) callsHuddles(now time.Duration) bool {
 	return c.backlog.limited() && c.isInAValley() && c.joinsHuddles(now)
 }
 
-// isInAValley reports that the view has most of those in reach, and goes on past them. A wider site is too wide for a huddle
+// isInAValley reports that the view has most of those in reach, and goes on past them. A denser or wider site is too large for a huddle
 // to see across, and in a camp where all hear each other any cut is one swap from being widened.
 func (c *Chooser) isInAValley() bool {
 	v, heard := &c.view, len(c.crowd.peers)
-	return heard > choicePerSlot*c.config.MaxLinks && 2*v.hidden < heard && len(v.nodes)-1 > heard-v.hidden
+	return heard > choicePerSlot*c.config.MaxLinks && heard < fewPeers && 2*v.hidden < heard && len(v.nodes)-1 > heard-v.hidden
 }
 
 // worthAHuddle is the width under which a cut is, and by what factor a plan must widen it.
 func (c *Chooser) worthAHuddle(now time.Duration) (widest, gain float64) {
 	full := fullTimes * c.backlog.lasting
 	switch {
-	case c.isEager(now):
+	case now < c.huddle.eagerTo:
 		return max(full, c.wideEnough()), planGain
 	case c.auction.settled(now):
 		return min(full, c.wideEnough()), leastReserveGain
@@ -63,7 +63,15 @@ func (c *Chooser) worthAHuddle(now time.Duration) (widest, gain float64) {
 	return min(full, c.wideEnough()), planGain
 }
 
-func (c *Chooser) isEager(now time.Duration) bool { return now-c.auction.stirredAt < eagerTime }
+// weighHuddles is called at each scan. The eager time waits until the post holds back and the links are steady, which may be long after a change.
+func (c *Chooser) weighHuddles(now time.Duration) {
+	h, calls := &c.huddle, c.callsHuddles(now)
+	if c.backlog.limited() && c.isSteady(now) && h.stirredAt != c.auction.stirredAt {
+		h.stirredAt, h.eagerTo = c.auction.stirredAt, now+eagerTime
+	}
+	// A neighbour that has ignored a call is of an earlier release.
+	h.trusted = calls && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.called && !s.huddles })
+}
 
 // wideEnough is a cut that has enough in reserve, or that few sites could beat everywhere.
 func (c *Chooser) wideEnough() float64 {
@@ -89,23 +97,23 @@ func (c *Chooser) narrowest() float64 {
 	return least
 }
 
-// trustsHuddles reports that this node calls them, and that no neighbour has ignored a call, as one of an earlier release does.
-func (c *Chooser) trustsHuddles(now time.Duration) bool {
-	return c.callsHuddles(now) && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.called && !s.huddles })
-}
-
 // isWeakest reports that this node's own slow links hold the post back. It goes on swapping, since that tries peers which may be faster than they seem.
 func (c *Chooser) isWeakest() bool {
 	return c.view.sure.own < min(fullTimes*c.backlog.lasting, wideShare*c.wideEnough())
 }
 
-// besideHuddles is the cut that a swap must beat, so that it undoes no plan. Swaps are left only the cuts that are too large for the view.
+// besideHuddles is the cut that a swap must beat, so that it undoes no plan. Swaps are left the cuts that are too large for the view, and a full one that huddles have failed to widen.
 func (c *Chooser) besideHuddles(p *peer, hinted float64) float64 {
-	switch {
-	case c.isBelieved(c.view.sure.to(c.view.placeOf(p.id))):
-		return math.Inf(1)
-	case p.rare():
+	v, b, at := &c.view, &c.backlog, c.view.placeOf(p.id)
+	switch believed := c.isBelieved(v.sure.to(at)); {
+	case !believed && p.rare():
 		return hinted
+	case !believed:
+		return max(hinted, c.wideEnough())
+	case c.huddle.vain > 1:
+		if seen := v.cutTo(at, p.rate, b.carried()); seen < min(fullTimes*b.lasting, c.wideEnough()) {
+			return seen
+		}
 	}
-	return max(hinted, c.wideEnough())
+	return math.Inf(1)
 }
