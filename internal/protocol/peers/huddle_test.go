@@ -98,10 +98,14 @@ func TestFalsePlansCostANodeOnlyAFewLinks(t *testing.T) {
 
 // The load passes the cut long after the last change, and by too little to count as a surge.
 func TestHuddlesStartWhenALoadCreepsPastTheCut(t *testing.T) {
-	m := lossyCorridor(t, "380", "")
-	m.runTo(80)
-	m.scenario.Load[0].PPS = 560
-	m.expect(110, 540)
+	longtest.Middling(t)
+	m := newMesh(t, "{seed: 1, nodes: 200, layout: {kind: corridor, width: 8000, height: 300}, duration: 1h, load: [{pps: 50}],"+
+		" radio: {loss: 0.01, rate_by_range: [[120, 400], [600, 40]]}}")
+	for second := 30.0; second < 110; second++ {
+		m.runTo(second)
+		m.scenario.Load[0].PPS *= 1.045
+	}
+	m.expect(125, 1090)
 }
 
 // Two crews are joined by one link. A huddle in the large one would fill up with its own members.
