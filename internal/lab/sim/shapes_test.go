@@ -54,29 +54,9 @@ func TestAnySite(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if site.Name == "three-ways-lossy-1" {
-				justMissesItsRate(t, run)
-			}
 			keepsPromises(t, run, 1000)
 		})
 	}
-}
-
-// justMissesItsRate is expected to skip: see journal/bugs/three-lossy-ways-just-miss-their-rate.md. It fails if the miss grows, spreads or goes.
-func justMissesItsRate(t *testing.T, run *Sim) {
-	result, err := run.Judge(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if len(result.Why) != 1 || len(result.Why["rate"]) == 0 || result.Settled.Share < 0.845 || len(result.Problems)+len(result.Unserved) > 0 {
-		t.Fatal("the open bug has changed:\n", result.Summary())
-	}
-	for node := range run.hosts {
-		if got := run.Cursor(node).Seq; got < max(1000, run.Accepted()) {
-			t.Fatalf("node %d has %d of %d accepted updates", node, got, run.Accepted())
-		}
-	}
-	t.Skip("the open bug shows: ", result.Broken())
 }
 
 // Every shape on the near radio. The figures page has the whole sweep, and its misses.

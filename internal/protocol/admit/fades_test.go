@@ -44,3 +44,33 @@ func TestLinksThatFadePlanForTwiceALoadThatFits(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewFadesInARowAreNotTakenForTheCut(t *testing.T) {
+	for lasts, searches := range map[float64]bool{2: false, 4: true} {
+		c := cut{found: true, rate: 230, mark: 230, peak: 110}
+		for at := 0.0; at < lasts && c.found; at += Period.Seconds() {
+			c.hold(reading{dt: Period.Seconds(), pressed: true, calm: 2 * long, bound: 250}, 1.5, 0, 2)
+		}
+		if c.found == searches {
+			t.Errorf("after a collapse of %v s on a still site, the cut is still known: %v", lasts, c.found)
+		}
+	}
+}
+
+func TestQueuesThatNeverClearCostLittleWhileReadersAreInTime(t *testing.T) {
+	r := reading{pressed: true, calm: 2 * long, trip: 1, queue: 2, unread: 200}
+	if slowed := slowing(r, 100); slowed > 0.04 {
+		t.Errorf("with readers 2 s behind, the post slows by %.2f", slowed)
+	}
+	if r.unread = 350; slowing(r, 100) < mostSlowing {
+		t.Errorf("with readers 3.5 s behind, the post slows by only %.2f", slowing(r, 100))
+	}
+}
+
+func TestSteadyLinksPlanForNoMoreThanOneTabletsLinksBring(t *testing.T) {
+	f := newFunnel()
+	f.tamper = func(w *wire.Worst) { w.Queue, w.Shortfall, w.Inflow = 0.6, 0, 100 }
+	if f.run(flatOut, 100, 2*time.Minute); f.pulse.Pace < 98 || f.pulse.Pace > 101 {
+		t.Errorf("links plan for %.1f a second, though one tablet's bring 100", f.pulse.Pace)
+	}
+}

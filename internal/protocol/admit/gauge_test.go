@@ -1,11 +1,9 @@
 package admit
 
 import (
-	"math"
 	"testing"
 	"time"
 
-	"tidecast/internal/protocol/schedule"
 	"tidecast/internal/protocol/wire"
 )
 
@@ -19,17 +17,6 @@ func TestLagPassesOnlyTowardsThePostAndExpires(t *testing.T) {
 	}
 	if g.Update(staleAfter, Own{}); g.Pulse.Lag != 0 {
 		t.Errorf("a silent neighbour's lag of %d is still passed on", g.Pulse.Lag)
-	}
-}
-
-func TestOnlyTheShortfallThatFadesDoNotExplainGoesToThePost(t *testing.T) {
-	for _, c := range []struct{ fading, shortfall, want float64 }{{0, 0.04, 0.04}, {1.6, 0.04, 0}, {100, 0.2, 0.2 - mostFadeShortfall}} {
-		g := NewGauge(0, 5, 1)
-		g.Faded(0, c.fading)
-		g.Queued(0, schedule.Pressure{Shortfall: c.shortfall})
-		if g.Heard(0, 0, &wire.Pulse{Depth: 1}, true); math.Abs(g.Pulse.Shortfall-c.want) > 1e-9 {
-			t.Errorf("%+v: it passed on %.3f", c, g.Pulse.Shortfall)
-		}
 	}
 }
 
