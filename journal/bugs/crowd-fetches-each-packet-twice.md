@@ -44,4 +44,11 @@ The post all but stops from 30 s to 80 s, as for a short backlog, and the crowd 
 
 In the first seed, 4,300 packets are accepted while the crowd is cut off. Nine copies of those alone take 97 s of the channel, and are due in about 82 s. The second gets 44% since [the trickle rises faster](trickle-rises-slowly-on-an-empty-channel.md), and got 25%.
 
+**[The second seed is mended](post-races-ahead-of-a-crowd-that-is-cut-off.md),** and is a kept trial.
+
+**The first is as it was, and its arithmetic has been checked by another reader (a model).** Each of nine tablets lacks 5,983 packets when the load ends, and the checker allows 60 s and twice 5,983 / 400, which is 90 s.
+The channel carries at most 500 frames of that length a second, and a group frame takes the air of 20. So 53,847 copies need 108 s. They take 116.
+The post cannot be asked to admit less either. It had heard that crowd for under 2 s, and any crowd that is away for long enough passes such a deadline: its backlog takes nine times as long as the checker reckons, and is allowed twice.
+The promise itself sets no time, and every tablet gets everything. So what is left is the checker's deadline, which gives each tablet the whole air of its cell.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

@@ -4,6 +4,7 @@
 - Case: K27
 - Found by: the campaign
 - Test: `TestOnlyTheShortfallThatFadesDoNotExplainGoesToThePost` in `internal/protocol/admit`, `TestOnlyLossesThatComeInRunsAreFading` in `internal/protocol/link`
+- Now tested by: `TestARepairShowsAShortfallOnlyOnceNoMoreIsComing`
 
 **How it showed.** Sites whose losses come in runs got 50 to 82% of what was due. On a ring with chords the plan sank from 210 to 181 in 100 s, where the cut was 247.
 
@@ -23,3 +24,5 @@ The four that are now late missed `rate` before too, and still do, at 0.45 to 0.
 Letting the plan climb while a queue stands gained a few points on slow rings, and lengthened the delay. A discount of up to 12% gained 0.015 more, and took two sites that pass from under 4 s to 4.5 s.
 
 Those figures were taken with [the tighter search](search-plans-past-the-cut.md), which was then undone. Without it the site of three ways gets 83%, and is among the open scripts.
+
+The discount has since gone. [The receiver now tells a late block from a short one](../late-or-short.md).

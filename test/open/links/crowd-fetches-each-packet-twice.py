@@ -4,4 +4,4 @@ import pathlib
 from simulated import judge
 
 trials = pathlib.Path(__file__).parent / "trials"
-judge(*((trials / f"{seed}.yaml").read_text() for seed in (2305843009274993994, 2305843009221794410)))
+judge((trials / "2305843009274993994.yaml").read_text())

@@ -4,4 +4,5 @@ import pathlib
 from simulated import judge
 
 trials = pathlib.Path(__file__).parent / "trials"
-judge(*((trials / f"{seed}.yaml").read_text() for seed in (2305843009308704274, 2305843009308694082, 2305843009308693978, 2305843009308694458)))
+texts = [(trials / f"{seed}.yaml").read_text() for seed in (2305843009308694082, 2305843009308704274, 2305843009308693978, 2305843009308694458)]
+judge(*texts, texts[0].replace("seed: 2305843009308694082", "seed: 8"))

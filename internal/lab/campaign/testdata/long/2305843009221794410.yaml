@@ -1,3 +1,4 @@
+# The post raced ahead of a crowd that was cut off, and jammed its channel when it had caught up.
 name: "campaign-2305843009221794410"
 seed: 2305843009221794410
 duration: 1m48.9708s
