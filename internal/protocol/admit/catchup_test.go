@@ -318,3 +318,22 @@ func TestACrowdLetsNoLongBacklogGrow(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapThatAJumpLeftIsOwedWithinTheMinute(t *testing.T) {
+	const pace = 700
+	for lagBefore, short := range map[uint64]bool{2 * pace: true, 0: false} {
+		var tablet catchUp
+		for at := 0.0; at < 6; at += Period.Seconds() {
+			pulse := &wire.Pulse{Stamp: stamps(120 + at), Changed: stamps(100), Head: 20_000 + uint64(pace*at), ChangedHead: 6000, Pace: pace, Intake: pace}
+			lag, self := lagBefore, Own{Inflow: pace}
+			if at > 3 {
+				lag, self.Awaited = 0, 2*pace
+			}
+			tablet.gained = pace * Period.Seconds()
+			tablet.update(Period.Seconds(), lag, self, pulse, nil)
+		}
+		if tablet.short != short {
+			t.Errorf("it lacked %d packets before it had a gap, and that is due: %v", lagBefore, tablet.short)
+		}
+	}
+}
