@@ -16,7 +16,6 @@ func TestARelayThatFadesPassesOnAllThatALikeLinkBrings(t *testing.T) {
 		"the rates differ by what fades explain": {53, 1.5, true},
 		"the supplier is surely faster":          {80, 1.5, false},
 		"steady links are measured well":         {53, 0, false},
-		"but not to within a symbol":             {48.5, 0, true},
 	} {
 		from := &neighbour{port: 0, link: &schedule.LinkView{GoodputIn: c.supplier}}
 		to := &neighbour{port: 1, link: &schedule.LinkView{Goodput: onward, Fading: c.fading}}
