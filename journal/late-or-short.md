@@ -15,7 +15,7 @@ The sites were rings, roads, joined loops, lakes and levees on five harsh radios
 | rule, in 200 pairs of runs | share, ± 0.4 | p99, ± 1.4% | kept |
 | --- | --- | --- | --- |
 | A repair counts only once every way has gone on to a later block | +1.0 | +1% | Yes |
-| A relay on a chain takes its supplier's quota, and one symbol more | +0.3 | −1% | Yes. A later 93 pairs gave +0.8. |
+| A relay on a chain takes its supplier's quota, and one symbol more | +0.3 | −1% | No: see below. |
 | A full link is not asked for a large gap that is late | +0.3 | −1% | No: fewer sites kept their promises. |
 | A relay passes on three symbols past its quota at once | −0.3 | +2% | No |
 | A report rides on every frame | −0.3 | +2% | No |
@@ -27,9 +27,9 @@ The sites were rings, roads, joined loops, lakes and levees on five harsh radios
 | on top of the first two, in 200 more pairs | share, ± 0.3 | p99, ± 1.4% | kept |
 | --- | --- | --- | --- |
 | No shortfall is excused | −0.3 | −10% | Yes |
-| The plan does not jump | +0.4 | −6% | Yes |
+| The plan does not jump | +0.4 | −6% | Yes. It climbs at the usual speed there, even with the window full. |
 | On a still site, a collapse must last 3 s to start a search | +0.3 | −2% | Yes |
-| The window has room for news that is late | +0.5 | +2% | Yes |
+| The window has room for news that is late | +0.5 | +2% | Only where links fade |
 | Queues slow the post half as much | +0.8 | +9% | Only past 0.8 s, since steady sites paid the delay and gained nothing |
 | Readers' delay slows it 0.7 s sooner | +0.2 | −3% | By 0.3 s, since far sites lost two points |
 | The window is 0.4 s wider | +0.4 | +3% | No |
@@ -41,6 +41,12 @@ The sites were rings, roads, joined loops, lakes and levees on five harsh radios
 A point of share costs about 10% of p99 along the usual trade. The first rule and the two deletions are what moved off that line.
 [An earlier try](one-link-covers-a-fade.md#refusing-to-cover) had the same test for lateness, but also refused the repairs and kept both old rules, and so showed no gain.
 
+[The relay's rule](lost/a-relay-takes-its-suppliers-quota.patch) gave 0.8 of a point in a later 93 pairs. But it moved the timing of every site with a node of two links, and one kept trial and one test then failed for causes of their own.
+In `1157425104234217587` a returning tablet was left two or three links of four for 40 s. In `TestASliceOfTabletsThatKeepFreezingHoldsNobodyBack` a dip left a search at 1.3 times what its own window let through, with queues and no shortfall.
+`TestASpeakerThatForgesIsShunnedAndNamedAndItsCrowdHearsAnother` failed likewise while every site had room for late news. **None of those three causes is mended,** so each passes by its timing.
+
+Two kept trials failed for causes that are mended: [a backlog that a jump left](bugs/jumped-backlog-is-taken-for-old-history.md), and the time lost in turning to a gap, which that entry has too.
+
 ## A plan just past the cut
 
 The three lossy ways have one way of 16 links, fed from both ends. At a plan of 106 on a cut of 105.6, the two ends' symbols added up to 63 in about half of the blocks.
@@ -49,7 +55,7 @@ Nobody can tell that until one half has gone the whole way, and the repair must 
 | plan, on the site's own seed | admitted | the middle tablet has a block after | share | p99 |
 | --- | --- | --- | --- | --- |
 | 106.2, as it was | 101.2 | 2.24 ± 0.36 s | 0.848 | 3.5 s |
-| 107, with the rules above | 101.4 | 2.43 ± 0.39 s | 0.879 | 3.9 s |
+| 107, with the rules above and the relay's | 101.4 | 2.43 ± 0.39 s | 0.879 | 3.9 s |
 | 105 | 101.2 | 1.58 ± 0.27 s | 0.909 | 3.1 s |
 | 103 | 99.2 | 1.36 ± 0.15 s | 0.909 | 3.0 s |
 

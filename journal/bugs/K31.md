@@ -33,4 +33,6 @@ A third day is kept beside them. On `lake-far-7302-photos`, bursts of photos lea
 
 **Repeated bursts are [mended](bursts-are-planned-past-the-cut.md),** and `lake-far-441-photos` is now a kept trial. `lake-far-7302-photos`, the leaps and the days with fades still miss.
 
+**A leap on a lossy levee, traced.** The bound stops the post for 1.5 s before any answer has come. That pause comes back as a low peak, beside a shortfall from links that are still learning, and the search ends at 138 of 192. The site then gets 0.68. That is not mended.
+
 **[The ideal scheme](../the-ideal-scheme.md#the-figures)** gets 0.88 at 0.8 s on the ring of the test, and is under 1.2 s late on each of the days.

@@ -37,4 +37,14 @@ The queue is a poor guide: it stays near 0.45 s until the channel is overrun. Wi
 
 **Why it is open.** Seeds 0 and 1 keep every promise, and seeds 2 to 4 get 0.82, 0.73 and 0.66. Seeds 2 and 4 break `admission`, and 4 has a p99 of 9.4 s. The thin radios are as they were.
 
+Three more ways of steering were tried on seeds 2 to 5, or 1 to 6. As it is, two of those six keep every promise, and the worst gets 0.74.
+
+| steering | keep every promise | worst share |
+| --- | --- | --- |
+| To a lack of 0.55 s, rising by at most 3% | 3 of 6 | 0.54 |
+| To 0.7 s, rising by 4% and falling by 10% | 2 of 4 | 0.52 |
+| Braking when news grows older than it has been | 0 of 4 | 0.18 |
+
+The channel collapses at about 4.7 a second and `rate` needs 3.7, while an overrun shows only after 10 s. None was kept.
+
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.
