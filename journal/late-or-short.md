@@ -66,7 +66,14 @@ Leaving a further symbol to spare cost a point of the mean, and gained nothing.
 
 ## Result
 
-RESULTS
+These are with the relay's rule, and room for late news on every site.
+
+| 80 harsh sites, on two seeds not tuned on | keep every promise | share: mean, worst | usual p99 |
+| --- | --- | --- | --- |
+| Before | 58 | 0.871, 0.48 | 3.26 s |
+| After | 64 | 0.876, 0.41 | 3.11 s |
+
+A count of 80 moves by about five by chance, so the regressions are the better evidence.
 
 ## Where the rest goes
 
