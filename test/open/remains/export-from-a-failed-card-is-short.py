@@ -1,4 +1,4 @@
-"""A tablet's card fails every write and makes no file, and the tablet delivers 200 more updates from memory. It is stopped, and its folder is exported.
+"""A tablet's card fails every write and makes no file, and it delivers 200 more updates from memory. It is stopped, and its folder is exported.
 
 `export` or `read` should give them all, or fail. `control` exports while it runs."""
 import subprocess

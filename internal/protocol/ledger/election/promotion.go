@@ -27,7 +27,7 @@ func (e *Election) Promote(now time.Duration) error {
 	if len(e.keys.Roster) == 0 {
 		e.keys.SetRoster(e.me.Roster)
 	}
-	if e.poll == nil {
+	if e.poll == nil && e.won == nil { // a post at work takes over from nobody, and keeps what it knows of its rivals
 		e.doubt(doubtTakeover)
 	}
 	e.outbid, e.record.Unbidden = 0, false
