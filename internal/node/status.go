@@ -347,11 +347,9 @@ func (n *Node) ownWarnings() (warnings []string) {
 	}
 	if log := n.core.Ledger(); log.KeysWait() && log.ReadsFail() {
 		add(" cannot read some old history, and takes no update under a key that it does not know. Mend or replace its disk.")
-	} else if log.KeysWait() && log.Mending() {
-		add(" lacks old history, and takes no update under a key that it does not know. It is fetching that history.")
 	} else if log.KeysWait() {
 		add(" lacks old history, and takes no update under a key that it does not know. " +
-			"Bring every tablet into reach, or run `tidecast promote --forget-keys`.")
+			"It fetches that from any tablet in reach that has it. If none has, bring every tablet into reach, or run `tidecast promote --forget-keys`.")
 	}
 	if n.rosterErr != nil {
 		add(" cannot read its keys, and so cannot take a newer list of members: %v", n.rosterErr)

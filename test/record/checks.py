@@ -326,6 +326,8 @@ def state(r: Record) -> Verdicts:
         # Values expire by packets' times. Readers do not see those of empty packets or recovered updates, so they are only bounded.
         earliest = next(times(reversed(history)), 0)
         latest = min(e["wall"], max([next(times(later), math.inf), *times(at_number[seq + 1])]))
+        if r.in_trouble(e["at"]):  # a node that hears no post counts on by itself
+            latest = e["wall"]
         for subject in table.keys() | {s for s in e["values"] if not s.startswith("crews/")}:
             u = table.get(subject, {"removed": True})
             deadline = seconds(u) + u["expires_s"] if "expires_s" in u else math.inf

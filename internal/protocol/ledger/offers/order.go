@@ -163,10 +163,8 @@ var (
 		"can show whether it was published: bring every tablet into reach, or revoke those that are lost"}
 	overtaken  = Outcome{Verdict: Unknown, Untaken: true, Reason: "a later update of this publisher is waiting", RetryAfter: SlowRetry}
 	earlierTry = Outcome{Verdict: Unknown, Untaken: true, Reason: "an earlier attempt at this update is waiting", RetryAfter: SlowRetry}
-	fetching   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
-		"wait while it fetches that, or publish without a key"}
-	untraced = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
-		"bring every tablet into reach, publish without a key, or run `tidecast promote --forget-keys`"}
+	untraced   = Outcome{Verdict: Unknown, Untaken: true, RetryAfter: time.Second, Reason: "this key may have been used in a part of the log that the post has yet to get: " +
+		"it fetches that from any tablet in reach that has it, so wait, bring every tablet into reach, publish without a key, or as a last resort run `tidecast promote --forget-keys`"}
 )
 
 // joinEarlier reports whether t's publisher and counter are or may be taken. If so it gives t the
@@ -212,11 +210,7 @@ func (d *Desk) joinEarlier(now time.Duration, t *ticket, alike, shared bool) boo
 	case !t.Recovered && d.laterWaits(t):
 		d.turnAway(now, t, overtaken)
 	case s == repeat.Untraced && t.mayRepeat && !d.byName.has(name{t.Publisher, t.Counter - 1}) && !d.goesInDoubt(now, t):
-		if d.node.Mending() {
-			d.turnAway(now, t, fetching)
-		} else {
-			d.turnAway(now, t, untraced)
-		}
+		d.turnAway(now, t, untraced)
 	default:
 		return false
 	}
