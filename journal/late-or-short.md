@@ -66,14 +66,13 @@ Leaving a further symbol to spare cost a point of the mean, and gained nothing.
 
 ## Result
 
-These are with the relay's rule, and room for late news on every site.
-
 | 80 harsh sites, on two seeds not tuned on | keep every promise | share: mean, worst | usual p99 |
 | --- | --- | --- | --- |
 | Before | 58 | 0.871, 0.48 | 3.26 s |
-| After | 64 | 0.876, 0.41 | 3.11 s |
+| With the relay's rule, and room for late news on every site | 64 | 0.876, 0.41 | 3.11 s |
+| **As kept** | 65 | 0.876, 0.39 | 3.05 s |
 
-A count of 80 moves by about five by chance, so the regressions are the better evidence.
+A count of 80 moves by about five by chance, so the regressions are the better evidence. The worst site got worse.
 
 ## Where the rest goes
 

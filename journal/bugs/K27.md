@@ -70,3 +70,5 @@ Each point of share costs about 0.1 s, and none of these was kept. What is left 
 
 **The ideal scheme** has [a figure for each site](../the-ideal-scheme.md#the-figures). On the rings with single losses it gets 0.90 at 1.7 to 2.2 s, and on the lake that fades 0.87 at 2.6 s. It misses too on the three rings of 40 packets/s whose losses come in runs.
 [Having one link cover another's fade](../one-link-covers-a-fade.md) was built, and mended none of these sites.
+
+**[The plan sinks less now](../late-or-short.md),** since a late block no longer counts as a shortfall. Of 80 harsh sites 65 keep every promise, where 58 did. The sites of this entry were not run again.

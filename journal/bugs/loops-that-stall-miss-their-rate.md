@@ -10,3 +10,5 @@ An ideal scheme keeps every promise on 15 of the 16, so at least one of the two 
 
 **Tried.** Not asking a full link for a block that is only late took it from 0.60 to 0.84, and a wider window on top to 0.87. So it is likely [the spiral](../one-link-covers-a-fade.md#where-the-frames-go) in which repairs lower the pace.
 Those rules kept no more sites overall, and were not kept.
+
+**[A late block no longer counts as a shortfall.](../late-or-short.md)** On the test's seed and five others, the mean share rose from 0.808 to 0.828, and two keep every promise where one did. The test's own seed gets 0.78, and had come to get 0.79.

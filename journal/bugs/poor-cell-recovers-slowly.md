@@ -25,8 +25,8 @@ So it needs both that and a quicker start, and neither was built.
 **Two more causes are mended:** [the slow start](trickle-rises-slowly-on-an-empty-channel.md), and [a backlog that grew](crowds-backlog-grows-for-45-seconds.md). 704274 now passes on five seeds of six, and 694082 keeps `eventual` on four of four, though with little to spare.
 It still breaks `admission` and `delay`. Its tablets gain 25 to 30 a second of 40 with the post all but stopped, and the post runs free whenever the crowd's one way in fades. 693978 fails on its own seed, when its cut falls by half at 88 s, and passes on four others.
 
-**[The post no longer races ahead](post-races-ahead-of-a-crowd-that-is-cut-off.md)** while the crowd is cut off. All four trials now pass on their own seeds. 704274 and 693978 pass on three new seeds of three.
+**[The post no longer races ahead](post-races-ahead-of-a-crowd-that-is-cut-off.md)** while the crowd is cut off. Three of the trials now pass on their own seeds, though 694458 is not judged on `rate` or `delay`. 704274 and 693978 passed on three new seeds of three.
 
-**What is left.** 694082 still fails on about one new seed in nine, which its script now runs. The post all but stops in time, but the nine gain 30 a second each, of 40, and end 7 s late. The p99 is 5.5 s, and `admission` breaks too.
+**What is left.** 693978 gets 84.9% on its own seed. 694082 fails on two of seeds 5 to 9, and breaks `admission` there too. On seed 8, which the script runs, the post all but stops in time, but the nine gain 30 a second each, of 40, and end 7 s late. Seed 5 has a p99 of 26 s, and is not traced.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out shared channels and group frames.

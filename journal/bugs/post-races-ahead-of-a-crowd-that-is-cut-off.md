@@ -20,7 +20,7 @@
 | Before | 2 of 12 |
 | With the first and third | 11 of 12 |
 
-With all three, the second trial keeps every promise on nine new seeds of nine, and the first on three of four more. [That miss is open](poor-cell-recovers-slowly.md).
+With all three, the second trial keeps every promise on nine new seeds of nine, and the first on three of five. [Those misses are open](poor-cell-recovers-slowly.md).
 A limit of 1.5 times the cut, and not 3, gained nothing.
 
 **What it cost.** When such a crowd goes for good, the rest of the site gets 120 packets/s for 16 s, or three times the crowd's rate if that is more. The post also slows a little sooner for a crowd that returns.
