@@ -10,7 +10,7 @@ The plans that help give up 2 to 15 links. [Trades](trading-links.md) changed tw
 
 ## The designs
 
-The rig is the real `Chooser` with a fluid stream. [A patch](lost/huddles-rig-and-rivals.patch) has it, and the designs that lost:
+The rig is the real `Chooser` with a fluid stream. [A patch](lost/huddles-rig-and-rivals.patch) to 45403919 has it, and the designs that lost:
 `DESIGN=two-links RIG=long:501 go test ./internal/protocol/peers -run TestRig -v`. A share is the least cut held from 60 to 80 s, over what the checker's search finds.
 These are five corridors of 600 that were not tuned on. Changes are links, in the whole site.
 
@@ -43,6 +43,9 @@ These are single runs of the corridor of 600, on builds that differ a little, si
 | 3 | | 1,013 of 1,027 | | 0.87, 3.0 s | |
 | 2 | | 1,082 of 1,086 | | **0.81**, 3.6 s | `rate` |
 | 501 | | 1,087 of 1,098 | | **0.82**, 4.1 s | `rate` |
+
+[A quicker climb](lost/a-quicker-climb-on-a-deep-site.patch) for the post took seed 2 to 0.846, which still misses, so it was left out. Seed 502 was run only with it, and kept every promise at 0.93.
+Crews of 300 on seed 101 went from a recorded 0.65 to 0.82, and [still miss](bugs/poor-links-miss-the-found-cut.md).
 
 On the first three seeds the worst tablet gets 30 to 50% more. [What is left](bugs/long-corridor-misses-its-rate.md) is in the use of the links.
 

@@ -9,6 +9,6 @@
 
 **Cause.** Not traced. The choice of links has not changed since then, so it may be chance, and of a kind with [sites of equal cuts](many-equal-cuts-are-not-widened.md).
 
-**Why it is open again.** It stopped showing with [the new prices](../raising-the-weakest-cut.md), and was taken for mended. The unchanged trial passes at 7292b42e, and gets 82.9% at faa4b90e, with a cut of 1,021. Nothing between the two touches the choice of links or the governor, so only its timing can have moved. No cure has been tried since.
+**Why it is open again.** It stopped showing with [the new prices](../raising-the-weakest-cut.md), and was taken for mended. The unchanged trial passes at 7292b42e, and gets 82.9% at faa4b90e, with a cut of 1,021. Nothing between the two touches the choice of links or the governor, so only its timing can have moved. It passed and failed again in two builds that differed only in when a lag hints at a cut. [Huddles](../huddles.md) do not reach it: a caller must hear over eight peers, and the site has eight nodes.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out the choice of links.

@@ -1,16 +1,18 @@
 # Flat out, a long corridor can miss its rate
 - State: open
 - Kind: promise
-- Case: seed 41
+- Case: seed 501
 - Found by: a run on a new seed
 - Test: `test/open/links/long-corridor-misses-its-rate.py`
 
-**How it shows.** The links held have a cut of 825, and the checker finds 913. The worst tablet gets 595, and `admission` breaks too. Links still change 0.28 times a node and minute.
+**How it shows.** Of 600 tablets on a corridor of 24 km, the worst gets 81 to 82% of what good links would carry on two seeds of six. The other four keep every promise.
 
-**Cause.** Not traced. Late swaps may dent the cut, and the post may be slow to climb again on so deep a site.
+**What is mended.** It got 58 to 79% on every seed, and often broke `admission` and `delay` too. Swaps stalled short of good links, and then fed themselves. [Huddles](../huddles.md) now hold 0.96 or more of the cut found,
+and the links mostly stand still from 45 s. `TestALongCorridorBeatsTheCheckersLinksAndThenRests` shows that. Late beats no longer make a tablet give up the post, and the post no longer searches again as it climbs.
 
-**Why it is open.** No fix has been tried. At a273c0d1 the worst tablet got 752, which is 91% of the links held but 82% of those found. Its p99 was 5.5 s, and `admission` still broke.
+**What is left** is in the use of those links, on seeds whose cut is near 1,090. Dozens of other cuts are then under a tenth wider.
 
-[For a while it got 27%](late-beats-are-taken-for-returns.md). With that mended it gets 79% on this seed, and 58% on seed 7712, where it also breaks `admission` and `delay`. The root's beats still come seconds late on so deep a site, and a tablet that has none for 5 s takes itself for cut off.
+- On seed 2 the post's first search overruns the cut at about 30 s, and ends at 0.73 of it. It then climbs by under 1% a second, and is still at 0.81 when the promises fall due. [A quicker climb](../lost/a-quicker-climb-on-a-deep-site.patch) gave 0.846, and was not tried on other deep sites.
+- On seed 501 the post admits 0.89 of the cut throughout. From 72 s a part of the corridor stands still for one or two seconds now and then, with no link changing, and one such stall ends a window of 20 s. That was not traced. A block that lacks its last mixtures is the likely cause.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out the choice of links.

@@ -1,16 +1,15 @@
-# Flat out, sites with poor links get 68 to 84% of what good ones would carry
+# Flat out, a site of dense crews gets 82% of what good links would carry
 - State: open
 - Kind: promise
 - Case: N83
 - Found by: a reader (a model) of the manual and the journal at 89f110f
 - Test: `test/open/links/poor-links-miss-the-found-cut.py`
 
-The row on poor links was removed, but flat out, with real packets, a site of 300 in crews gets 0.68 of the cut found, lossy corridors 0.77 and 0.80, and a long one 0.84; the cure was reverted.
+**How it shows.** On the layout `crews` with 300 nodes and seed 101, the worst tablet gets 515 packets/s. The links that are held carry 532, and the checker finds links that carry 626. So the miss is in the choice of links.
 
-At 89f110f the evidence was in b7dffd8f, 381d7ce0; journal/trading-links.md ("before"), journal/raising-the-weakest-cut.md.
+**What is mended.** That site got 65%, and a lossy corridor of 80 got 78%. Two gateways of the corridor spent their slots on each other, and no single swap could part them. [A huddle](../huddles.md) does, which `TestAHuddleWidensACutThatNoSwapCan` shows.
 
-In the test a lossy corridor of 80 gets 78%. The layout `crews` with 300 nodes gets 65%, on seed 101 with 1% loss, 2 ms of jitter and `rate_by_range: [[120, 400], [600, 40]]`.
+**What is left.** A tablet that hears 64 or more calls no huddle, so a gap beside a large crew is still left partly to single swaps. A huddle there fills up with the crew's own members before it reaches the other gateways.
+It would have to spread along the gap, by the pairs that cross it, and not by hops. Sites with no signal strength have no huddles either, since nobody can tell a new link's rate.
 
-**The scheduler is not the cause.** On that corridor the worst tablet gets 419 packets/s, and the links that are held carry 436 at best. The checker finds links that carry 547, so no scheduler could get over 0.80 of that. The choice of links has no fix yet.
-
-**[The ideal scheme](../the-ideal-scheme.md#the-figures)** takes its links as given. A fluid model gets 436 packets/s on those that are held and 547 on the best that are found, against our 419, so this is a miss in the choice of links.
+**[The ideal scheme](../the-ideal-scheme.md#the-figures)** takes its links as given.

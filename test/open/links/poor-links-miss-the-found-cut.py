@@ -1,4 +1,5 @@
-"""Flat out, a lossy corridor of 80 gets under 85% of what better links would carry."""
+"""Flat out, 300 tablets in crews get under 85% of what better links would carry."""
 from simulated import judge
 
-judge("{seed: 102, nodes: 80, duration: 85s, radio: {loss: 0.2, latency: 10ms, jitter: 5ms}, layout: {kind: corridor}, load: [{pps: max}]}")
+judge("{seed: 101, nodes: 300, duration: 85s, radio: {loss: 0.01, jitter: 2ms, rate_by_range: [[120, 400], [600, 40]]},"
+      " layout: {kind: crews}, load: [{pps: max}]}")
