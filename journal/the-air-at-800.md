@@ -45,7 +45,7 @@ The box costs more because it no longer misses ticks. Such nodes also give way t
 ## 800 processes
 
 These are `tidecast cluster scenarios/churn-800.yaml --duration 152s`, on a virtual AMD EPYC of 32 cores that ran nothing else, with the nodes' logs on its disk. Rows with the same letter ran in turn, and each cell has the three runs in order.
-The figures are from 20 to 50 s, in churn. A cost is all of the machine's busy time, over the deliveries. Runs that are not judged were stopped at 52 s. The host stole up to 12 of the cores, which explains most of the spread.
+The figures are from 20 to 50 s, in churn. A cost is all of the machine's busy time, over the deliveries. Runs that are not judged were stopped at 52 s. The host stole up to 16 of the cores, which explains most of the spread.
 
 | | build | stolen, cores | accepted a second | the radio's lateness, ms | µs for each delivery | of those, the box's | every promise kept | settled p99, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -53,13 +53,18 @@ The figures are from 20 to 50 s, in churn. A cost is all of the machine's busy t
 | A | Several loops | 4.1, 2.9, 0.8 | 249, 303, 302 | 571, 200, 107 | 114, 101, 107 | 15, 15, 16 | **no**, yes, **no** | endless, 2.5, 14.2 |
 | B | And nodes that nap | 1.3, 0, 12.1 | 278, 294, 205 | 275, 66, 922 | 103, 106, 108 | 13, 16, 16 | not judged | |
 | B | And that give way | 5.3, 0.1, 12.3 | 311, 289, 191 | 32, 4, 65 | 89, 108, 102 | 18, 20, 20 | yes, yes, yes | 2.2, 1.2, 3.6 |
+| C | ab9c3f18 | 13.3, 16.4, 0 | 66, 70, 117 | 552, 541, 329 | 192, 192, 137 | 25, 28, 19 | not judged | |
+| C | e218a958, which has all three | 10.5, 8.5, 0 | 281, 250, 300 | 210, 69, 4 | 86, 96, 111 | 14, 19, 20 | **no**, yes, yes | 11.9, 4.4, 1.4 |
 
-The two runs that failed broke `admission`, `rate` and `delay`. In their last 40 s the radio was half a second behind, against 0.07 s in the one that passed.
-The last run of all lost over a third of its cores for most of a minute. It was 25 s stale, and had cleared its pile before the judged time. The simulator's settled p99 is 0.53 s.
+The two runs of A that failed broke `admission`, `rate` and `delay`. In their last 40 s the radio was half a second behind, against 0.07 s in the one that passed.
+The third run of B that gives way lost over a third of its cores for most of a minute. It was 25 s stale, and had cleared its pile before the judged time. The simulator's settled p99 is 0.53 s.
+
+The run of C that failed broke `rate` and `delay`. It had 11 to 13 cores stolen to its end, and the post accepted 179 a second in its worst window. No finer cause was traced.
+With nothing stolen, ab9c3f18 accepted 117 a second at 137 µs, and e218a958 all 300 at 111 µs.
 
 ## What stands in the way
 
-**The aim was 75 µs, and a delivery costs about 100.** Four fifths of it is in the nodes. The cost falls as the machine fills, since each wake-up then finds more to do: it was 72 µs while that pile was cleared, at 426 a second.
+**The aim was 75 µs, and a delivery costs about 110 on a machine that gets its time.** Four fifths of it is in the nodes. The cost falls as the machine fills, since each wake-up then finds more to do: it was 72 µs while that pile was cleared, at 426 a second.
 So these runs take about 26 cores whenever they can get them.
 
 Of the box's 20 µs, about 8 are its writes to nodes, 5 its polls and reads, and 5 its readers with their scheduling. Those are from a profile at 128 nodes. Each is a system call for each node and tick, or for each batch that a node delivers.
