@@ -32,6 +32,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |
 | [Finding a forger](finding-a-forger.md) | After a block fails, take each from one neighbour that vouches for it. | No honest node accused in 900 runs; the worst lag fell from 53 s to under 7 |
 | [Tracing a forger](tracing-a-forger.md) | For an hour after a forgery, nodes say who sent their first false symbol, and speakers sign theirs. | A forger that never vouches is named, and a poser leaves a crowd its broadcasts |
+| [Late or short](late-or-short.md) | Why a fade's repairs no longer lower the plan, what a plan just past the cut costs, and two dozen rules measured by regression. | See the entry. |
 
 ## How fast the post sends
 
@@ -56,6 +57,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Fades and the plan](fades-and-the-plan.md) | Raise a low plan though queues stand, and keep the window steady. No order of service helps. | The trial that fades passes 17 of 20 seeds, from 12 |
 | [Evidence to slow the post](evidence-to-slow-the-post.md) | A tablet slows the post only while it is run in time and its links are full. Any other falls behind alone. | Beside starved tablets that return, the others are about 4 s stale, from 33 to 42 |
 | [A jump keeps the scheduler](a-jump-keeps-the-scheduler.md) | A reader's jump moves the live run, and leaves the scheduler on the backlog. | A crew with two ways in gains 87 to 91% of its flow, from 60 to 64% |
+| [Riding a vast site](riding-a-vast-site.md) | Why is a valley of 6,000 stale? | A new post read nothing as carried, and stray changes stopped it. Both are mended. More room or a larger plan only harms, and the first wait cannot be under 4 s. |
 
 ## Choosing links
 
@@ -356,3 +358,4 @@ These record what was found, and decide nothing by themselves.
 | [Where the time goes: the fifth run](where-the-time-goes-at-the-fifth-run.md) | Which rule holds the post back at 6,000 real processes? | A ceiling for 24 tablets on one starved machine. They carried 53% of the load |
 | [The air for 800 nodes](the-air-at-800.md) | Why did 800 real processes leave half of a machine idle? | The radio was one thread. It is now a loop for each 64 nodes, which keeps only its own pairs and runs before them |
 | [Where the time goes: the sixth run](where-the-time-goes-at-the-sixth-run.md) | Do 6,000 real processes now carry a bad hour? | Not yet run |
+| [The cost of a delivery](the-cost-of-a-delivery.md) | Why does a delivery take ten times its roofline? | An empty wake-up takes 35 µs. Naps of 4 ms bring 141 µs to 127, and 157 to 110 on an overloaded machine; the aim of 75 is missed |
