@@ -32,7 +32,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [The bytes of a frame](bytes-of-a-frame.md) | Send a seed in place of coefficients, spread signatures, and leave out known header bytes. | 13% more updates where air is paid by the byte |
 | [Finding a forger](finding-a-forger.md) | After a block fails, take each from one neighbour that vouches for it. | No honest node accused in 900 runs; the worst lag fell from 53 s to under 7 |
 | [Tracing a forger](tracing-a-forger.md) | For an hour after a forgery, nodes say who sent their first false symbol, and speakers sign theirs. | A forger that never vouches is named, and a poser leaves a crowd its broadcasts |
-| [Late or short](late-or-short.md) | Why a fade's repairs no longer lower the plan, what a plan just past the cut costs, and two dozen rules measured by regression. | See the entry. |
+| [Late or short](late-or-short.md) | Does a late block mean that the plan is too high? | Only once no more of it is coming. Two dozen rules were measured. |
 
 ## How fast the post sends
 
