@@ -69,7 +69,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Settled links](settled-links.md) | Ask more of a bid once links have stood, and count no silence during a stall of the node itself. | A calmer mesh after a heal; no link lost when a machine stalls for 10 s |
 | [Raising the weakest cut](raising-the-weakest-cut.md) | Price a link by the cut that its loss would leave, and let every node lift its own weakest cut. It replaces the weights of the entries above. | A cut of 1,138 for 3,000 tablets, from 761, and a quarter more cut under churn |
 | [Trading links](trading-links.md) | Four tablets change partners. Not kept as it stands. | Long corridors gain, and dense sites lose |
-| [Huddles](huddles.md) | Changing many links at once, where single swaps stall. | See the entry. |
+| [Huddles](huddles.md) | How can a cut widen where single swaps stall? | Those within five hops change their links together. |
 
 ## Measuring a link
 
@@ -262,7 +262,7 @@ If you read only three, read [the prototypes](prototypes.md), [learnt quotas](le
 | [Overtaking in a bridge](overtaking-in-a-bridge.md) | Keep the backlog in the bridge, where it can still be passed. | An order takes 2 s in an overload, from 28 s or never |
 | [Large MQTT messages wait in the outbox](large-messages-in-the-outbox.md) | One record for each, in place of a folder that served as a second queue. | They keep their order, their marks and their confirmation |
 | [An MQTT reading is marked unless it is shown to be new](shown-to-be-new.md) | One judge of packet ids, what may keep a copy from the state, and when a reading is confirmed. | None of a rewound broker's 40,000 repeats is unmarked |
-| [When an MQTT reading is confirmed](when-a-reading-is-confirmed.md) | Once the mesh has it, unless it is in the way. Waiting always would lose 17,233 of 50,000 at a broker's power cut. | See the entry. |
+| [When an MQTT reading is confirmed](when-a-reading-is-confirmed.md) | Once the mesh has it, unless it is in the way. | Waiting always would lose 17,233 of 50,000 at a broker's power cut. |
 
 ## ATAK
 
