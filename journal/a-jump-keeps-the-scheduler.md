@@ -6,7 +6,7 @@ One visit by a reader of the latest made a tablet jump, and handed its whole bac
 
 ## The design
 
-A reader's jump moves the live run, and not the scheduler (`backlog/refill.go`). The scheduler's first window stays on the backlog while a reader waits there, and its second brings the live run. A tablet with one link needs no mixtures, and leaves the gap to the fetcher as before. The second window first goes back for a current neighbour that needs packets from between the two. The wire is unchanged.
+A reader's jump moves the live run, and not the scheduler (`backlog/refill.go`). The scheduler's first window stays on the backlog while a reader waits there, and its second brings the live run. A tablet with one link needs no mixtures, and leaves the gap to the fetcher as before. So does one whose current neighbour needs packets from between the two windows, which would otherwise wait for them. The wire is unchanged.
 
 ## What was tried
 
@@ -28,7 +28,8 @@ With a reader of the latest that stays, a levee of 48 gains 73%, from 33%, on on
 ## Wrong guesses
 
 - That orders alone made the levee late.
-- That a tablet with such a neighbour may give its gap to the fetcher. Its neighbours then find its links idle, and follow one by one. That took the levee from 74% back to 36%.
+- That giving up the gap for such a neighbour costs little. The other neighbours then find the links idle, and follow one by one. That took the levee from 74% back to 36%.
+- That [the second window could go back for that neighbour](lost/second-window-goes-back.patch) instead. The levee gained 62%, but two fault tests showed current tablets waiting.
 - That a jump may start the scheduler afresh. The symbols that it then gains again inflate the tablet's ceiling.
 - That the change itself had cost a kept trial 12% of its rate. It had only moved the trial onto [another bug](bugs/skipped-history-takes-a-full-cut.md).
 

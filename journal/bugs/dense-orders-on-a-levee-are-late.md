@@ -12,15 +12,17 @@ At 89f110f the evidence was in 6aed9cbd; bugs/dense-orders-make-a-tablet-late.
 **Rebuilt, it is worse than that.** The last quarter is off for 40 s under 150 packets/s, with 1 update in 7 urgent. A minute after its return it still lacks 8 to 11 s of the cut, a tablet that never left gets 13 to 20% of its rate, and the p99 is 36 to 47 s.
 Those are one run before [the bound](../one-bound-on-the-backlog.md) and one after.
 
-**Mended in part.** A tablet that had jumped for a passing reader gave its gap to the fetcher if a neighbour needed packets from between its two windows, and all the others followed. Its second window now goes back for those instead.
-The first tablet that the checker names gains 62% of its flow, from 36%. On a levee of 30, three seeds give 62%, and over 85% twice, where two gave 23% and 35% (`TestALeveeThatReturnsUnderManyOrdersCatchesUpThoughSomeTabletsJump`).
+**Traced in part.** A tablet that has jumped for a passing reader gives its gap to the fetcher if a neighbour needs packets from between its two windows (`strandsNeighbour`), and all the others follow. The first tablet that the checker names gains 36% of its flow.
 
-**Why it is open.** For the first 20 s, missed orders that are fetched early take up to half of each link of the cut, since every tablet has an allowance of its own. They come again with the backlog. Tablets that relay the live stream unasked take more.
-The post then nearly stops for the backlog, which breaks `delay`. These were tried on the levee of 30, and none is kept, since each takes from what it was made for:
+[Having the second window go back for those packets](../lost/second-window-goes-back.patch) gave 62%. On a levee of 30, three seeds gave 62%, and over 85% twice, where two give 23% and 35%. It is undone, since it left current tablets waiting.
+One stood still for 10 s behind an emptied neighbour (`TestATabletThatPressesDoesNotStarveACurrentOneBehindIt`), and a site under churn broke `admission` and `delay` (`TestUnderChurnAnSOSDoesNotWaitBehindTheStream`).
+
+**Why it is open.** Even with that patch, for the first 20 s, missed orders that are fetched early take up to half of each link of the cut, since every tablet has an allowance of its own. They come again with the backlog. Tablets that relay the live stream unasked take more.
+The post then nearly stops for the backlog, which breaks `delay`. These were tried on top of it, on the levee of 30, and none is kept, since each takes from what it was made for:
 
 | option | `rate` | stale at the 95th percentile |
 | --- | --- | --- |
-| As it is | Kept on 2 seeds of 3 | 29 to 32 s |
+| The patch alone | Kept on 2 seeds of 3 | 29 to 32 s |
 | A burst of 2 s for early orders, and not 10 | 0 of 2 | 17 and 29 s |
 | Only 16 old orders at a time are fetched early | 0 of 2 | 3 and 25 s |
 | No relaying unasked | 2 of 2 | 22 and 35 s |

@@ -43,20 +43,3 @@ func TestAnEmptiedDiskRefillsBehindLinksThatAreEachSlowerThanTheStream(t *testin
 	}
 	keepsPromises(t, run, 19_000)
 }
-
-// Passing readers make some of them jump. One that then gave its gap to the fetcher would draw all the others after it.
-func TestALeveeThatReturnsUnderManyOrdersCatchesUpThoughSomeTabletsJump(t *testing.T) {
-	t.Parallel()
-	longtest.Only(t)
-	run := start(t, `seed: 2, nodes: 30, duration: 1h, layout: {kind: levee}, radio: {loss: 0.01, jitter: 2ms}, load: [{pps: 150}], events: [
-		{at: 10s, do: crash, nodes: &away [10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29]},
-		{at: 50s, do: restart, nodes: *away}]`, Options{StandIn: true, UrgentEvery: 7, Scrutiny: true})
-	runUntil(t, run, 50)
-	missed := run.Accepted()
-	runUntil(t, run, 110)
-	for node := range 30 {
-		if got := run.Cursor(node).Seq; got < missed {
-			t.Errorf("after a minute, node %d has %d of the %d updates from before its return", node, got, missed)
-		}
-	}
-}
