@@ -12,4 +12,4 @@
 **Fix.** It goes by the most that its links have been rated at since then, or since its start. Overflow can only lower a rate, so the best is the links' own.
 With 18 mixes of freezes, queues and loss, the post slowed in 17. In the other the tablet lost frames in every freeze, and read 93. With links to spare, it slowed the post in none of 6.
 
-**What it cost.** As for any starved tablet, it may hold the post to 80% of what its links carry. [Links that narrow meanwhile](starved-tablet-whose-links-narrow-is-left-behind.md) are still not noticed.
+**What it cost.** As for any starved tablet, it may hold the post to 80% of what its links carry. [Links that narrow meanwhile](starved-tablet-whose-links-narrow-is-left-behind.md) are not always noticed.

@@ -104,8 +104,7 @@ func TestATabletStarvedFromItsStartSlowsThePostForAFullLink(t *testing.T) {
 	}
 }
 
-// journal/bugs/starved-tablet-whose-links-narrow-is-left-behind.md
-func TestAStarvedTabletWhoseLinksNarrowSlowsThePost(t *testing.T) {
+func TestAStarvedTabletThatLosesALinkSlowsThePost(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	run := start(t, twoWaysIn+"duration: 45s, load: [{pps: 600}], events: [{at: 15s, do: link, a: 1, b: 4, pps: 0}]",
@@ -113,6 +112,19 @@ func TestAStarvedTabletWhoseLinksNarrowSlowsThePost(t *testing.T) {
 	if read, accepted := pace(t, run, 4, 30, 45); read < 340 {
 		t.Errorf("the tablet read only %.0f a second, so its link was not full", read)
 	} else if accepted > 440 {
+		t.Errorf("the post accepted %.0f a second", accepted)
+	}
+}
+
+// journal/bugs/starved-tablet-whose-links-narrow-is-left-behind.md
+func TestAStarvedTabletWhoseLinksNarrowSlowsThePost(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, twoWaysIn+"duration: 45s, load: [{pps: 300}], events: [{at: 15s, do: link, a: 1, b: 4, pps: 60}, {at: 15s, do: link, a: 2, b: 4, pps: 60}]",
+		Options{StandIn: true, Workers: 1, Actions: Starve(4, 8*time.Second, 45*time.Second, 600*time.Millisecond, 0.55)})
+	if read, accepted := pace(t, run, 4, 30, 45); read < 100 {
+		t.Errorf("the tablet read only %.0f a second, so its links were not full", read)
+	} else if accepted > 135 {
 		t.Skipf("the open bug shows: the post accepted %.0f a second", accepted)
 	}
 }

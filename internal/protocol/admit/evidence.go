@@ -19,6 +19,8 @@ const (
 	brimShare, ebbShare = 0.85, 0.8
 	// Frames that overflow a frozen node's queues talk its links' rates down to what it takes. A fall is believed only if it was late for under punctualShare.
 	punctualShare = 0.05
+	// Links have narrowed once they send under narrowedShare of their best.
+	narrowedShare = 0.7
 	// Evidence lapses after provenFor seconds without it. New links are given linking seconds to show it.
 	provenFor = 3.0
 )
@@ -48,6 +50,7 @@ type evidence struct {
 
 	punctual float64 // seconds for which it has been run in time
 	rated    float64 // the most that its links have been rated at since it last was, or since its start
+	ratedOut float64 // the same for what it sends
 	filled   float64 // the share of its links' rates that it takes in
 	brimming bool
 
@@ -73,16 +76,28 @@ func (e *evidence) followLateness(dt float64) (recovered bool) {
 	return was && !e.starved
 }
 
+// followRates keeps the best that links have been rated at since the node was run in time. What it can send on them does not
+// depend on its queues, so a collapse of that is the links' own.
+func (e *evidence) followRates(dt float64, self Own) {
+	if e.punctual += dt; e.late > punctualShare {
+		e.punctual = 0
+	}
+	switch {
+	case self.Inflow == 0:
+	case e.punctual > provenFor:
+		e.rated, e.ratedOut = self.Inflow, self.Outflow
+	case self.Outflow < narrowedShare*e.ratedOut:
+		e.rated, e.ratedOut = min(e.rated, self.Outflow), self.Outflow
+	default:
+		e.rated, e.ratedOut = max(e.rated, self.Inflow), max(e.ratedOut, self.Outflow)
+	}
+}
+
 // followFill goes by all the links while no neighbour is ahead, since a post that has slowed for the tablet leaves it level.
 // Links that it could win count too. The rates of those that share a channel prove nothing.
 func (e *evidence) followFill(dt, intake float64, self Own) {
 	dt = min(dt, longestSpell.Seconds())
-	if e.punctual += dt; e.late > punctualShare {
-		e.punctual = 0
-	} else if e.punctual > provenFor {
-		e.rated = self.Inflow
-	}
-	e.rated = max(e.rated, self.Inflow)
+	e.followRates(dt, self)
 	share := 0.0
 	if e.rated > 0 && self.Inflow > 0 && !self.InCrowd && !self.Overhears && self.Sharers == 0 {
 		room := cmp.Or(self.Supply, self.Inflow) * max(e.rated/self.Inflow, 1)
