@@ -74,3 +74,8 @@ We guessed that the post only had to stop following the worst tablet. But these 
 - **The links across a starved slice.** With no churn the site carried 760 a second, and with it about 550, though the healthy links across were rated at 1,000 to 1,500 and were mostly full. Why so many of those frames teach nothing was not traced.
 - **The takeover itself.** Its 3.3 s and the way of 1.5 s leave the far end 5 s stale until the pile has gone in.
 - **Starved tablets keep the site changing,** so no ceiling falls due there. Whether their scans or their recoveries do that was not traced.
+
+## Elsewhere
+
+`starved-returners` was 2.9 to 4.8 s stale on 27 seeds of 7912c1fc. On 18 of today's build, six give 5.7 to 7.7 s. Three of those give 3.1 to 3.6 s with these changes on an earlier build, and 5.3 to 8.7 s on 1b7c708d, which lacks them, so the cause lies elsewhere.
+Three valleys of 120 on 1 km were 1.2 to 1.4 s stale on 7912c1fc, and two on ab9c3f18 were 1.3 and 2.1 s.
