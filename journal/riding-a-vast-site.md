@@ -77,5 +77,5 @@ We guessed that the post only had to stop following the worst tablet. But these 
 
 ## Elsewhere
 
-`starved-returners` was 2.9 to 4.8 s stale on 27 seeds of 7912c1fc. On 18 of today's build, six give 5.7 to 7.7 s. Three of those give 3.1 to 3.6 s with these changes on an earlier build, and 5.3 to 8.7 s on 1b7c708d, which lacks them, so the cause lies elsewhere.
-Three valleys of 120 on 1 km were 1.2 to 1.4 s stale on 7912c1fc, and two on ab9c3f18 were 1.3 and 2.1 s.
+`starved-returners` was 2.9 to 4.8 s stale on 27 seeds of 7912c1fc. On 18 of today's build, six give 5.7 to 7.7 s. Three of those give 3.1 to 3.6 s with these changes on an earlier build, and 5.3 to 8.7 s on 1b7c708d, which lacks them, so the cause lies elsewhere. They are 3.1 to 3.9 s before 7c29df12, which plans links together, 3.6 to 4.7 s with it, and 5.3 to 8.7 s at 45403919.
+Three valleys of 120 on 1 km are 1.3, 1.6 and 1.8 s stale. They were 1.3, 2.1 and 1.8 s on ab9c3f18, and 1.2, 1.4 and 1.2 s on 7912c1fc.
