@@ -74,6 +74,12 @@ Leaving a further symbol to spare cost a point of the mean, and gained nothing.
 
 A count of 80 moves by about five by chance, so the regressions are the better evidence. The worst site got worse.
 
+| on one new seed each | before | after |
+| --- | --- | --- |
+| 40 steady sites: kept, median share, median p99 | 39, 0.964, 2.10 s | 39, 0.961, 2.08 s |
+| 40 uneven days: kept, median lateness | 39, 0.99 s | 40, 0.99 s |
+| A bad hour for 80 tablets: stale at the 95th percentile | 48.9 s | 52.0 s |
+
 ## Where the rest goes
 
 On 40 steady sites the worst tablet's mean is 0.976 of the cut, and its worst 20 s is 0.954. So half of the gap is what the post does not admit, and half is the spread of each block's delay.
