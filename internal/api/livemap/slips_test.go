@@ -6,8 +6,13 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidecast"
 	"tidecast/internal/api/picture"
@@ -145,6 +150,15 @@ func (s *screen) removeFirstReport() {
 	s.count("#report-list li", 0)
 }
 
+// hasSavedFromState reports that a map's files have an SOS that the state gave.
+func hasSavedFromState(state string) bool {
+	names, _ := filepath.Glob(state + "*") // the pattern is valid
+	return slices.ContainsFunc(names, func(name string) bool {
+		content, _ := os.ReadFile(name) // it is read again
+		return regexp.MustCompile(`tablet-2/sos"[^}]*}[^}]*"from_state":true`).Match(content)
+	})
+}
+
 func TestACrewsMapSurvivesSlips(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -188,6 +202,12 @@ func TestACrewsMapSurvivesSlips(t *testing.T) {
 		"a restart keeps the calls and the position": func(t *testing.T, mesh *meshtest.Mesh, s *screen) {
 			sendReport(t, mesh.Nodes[2], callOf(crew.Report{Kind: crew.SOS, At: crew.Place{Lat: 51, Lon: 5}}))
 			s.Until(named("SOS: tablet-2"))
+			// It may have been heard before the state had it, and only what the state gave is unsure after a restart.
+			for deadline := time.Now().Add(time.Minute); !hasSavedFromState(s.config.State); time.Sleep(50 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the state never gave the call")
+				}
+			}
 			s.Await("You are here")
 			s.Value(`navigator.geolocation.watchPosition = () => 0`)
 			s.stop()
