@@ -35,6 +35,7 @@ type huddle struct {
 	partners          []site.ID // that the plan links it to
 
 	trusted bool   // it leaves the cuts in view to huddles, as of the last scan
+	large   bool   // the site has been seen to be. Its count dips whenever links change.
 	called  uint64 // how many this node has
 	vain    int
 	quietTo time.Duration // it calls none before

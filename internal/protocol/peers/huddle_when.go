@@ -24,6 +24,8 @@ const (
 	mostHuddleToll = 0.25
 	// A caller hears over choicePerSlot peers for each slot. With fewer, swaps find what there is.
 	choicePerSlot = 2
+	// On a site of under leastValley, one huddle would hold still nearly every link that a swap could use.
+	leastValley = 64
 )
 
 // isSteady reports that this node's links are held only for their rates, and that it can tell the rates of others.
@@ -44,11 +46,10 @@ func (c *Chooser) callsHuddles(now time.Duration) bool {
 	return c.backlog.limited() && c.isInAValley() && c.joinsHuddles(now)
 }
 
-// isInAValley reports that the view has most of those in reach, and goes on past them. A denser or wider site is too large for a huddle
-// to see across, and in a camp where all hear each other any cut is one swap from being widened.
+// isInAValley reports a large site, on which the view has most of those in reach. A denser or wider place is too large for a huddle to see across.
 func (c *Chooser) isInAValley() bool {
-	v, heard := &c.view, len(c.crowd.peers)
-	return heard > choicePerSlot*c.config.MaxLinks && heard < fewPeers && 2*v.hidden < heard && len(v.nodes)-1 > heard-v.hidden
+	heard := len(c.crowd.peers)
+	return c.huddle.large && heard > choicePerSlot*c.config.MaxLinks && heard < fewPeers && 2*c.view.hidden < heard
 }
 
 // worthAHuddle is the width under which a cut is, and by what factor a plan must widen it.
@@ -65,12 +66,13 @@ func (c *Chooser) worthAHuddle(now time.Duration) (widest, gain float64) {
 
 // weighHuddles is called at each scan. The eager time waits until the post holds back and the links are steady, which may be long after a change.
 func (c *Chooser) weighHuddles(now time.Duration) {
-	h, calls := &c.huddle, c.callsHuddles(now)
-	if c.backlog.limited() && c.isSteady(now) && h.stirredAt != c.auction.stirredAt {
+	h := &c.huddle
+	h.large = h.large || c.island.size >= leastValley || c.isFarOut()
+	if h.large && c.backlog.limited() && c.isSteady(now) && h.stirredAt != c.auction.stirredAt {
 		h.stirredAt, h.eagerTo = c.auction.stirredAt, now+eagerTime
 	}
 	// A neighbour that has ignored a call is of an earlier release.
-	h.trusted = calls && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.called && !s.huddles })
+	h.trusted = c.callsHuddles(now) && !slices.ContainsFunc(c.slots, func(s *slot) bool { return s.called && !s.huddles })
 }
 
 // wideEnough is a cut that has enough in reserve, or that few sites could beat everywhere.
