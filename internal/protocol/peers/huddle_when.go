@@ -13,7 +13,7 @@ const (
 	// A stream shows only its narrowest cut, and a long valley has dozens that are little wider.
 	eagerTime, wideShare = 15 * time.Second, 0.72
 	// After that the cut must be full: under fullTimes the lasting pace. A plan holds up the stream for seconds.
-	fullTimes = 1.1
+	fullTimes = 1.08
 	// A plan must widen the cut by planGain, until the node has settled.
 	planGain = 1.05
 	// A cut is believed down to this share of what seems to be carried, since both ends' measures err and the lower counts.
