@@ -57,11 +57,12 @@ Each was added for a run that failed without it.
 | --- | --- |
 | Where huddles are called, a link is priced by the view as it is | Swaps that counted on a way round out of sight narrowed seed 41 to 790, where huddles had given it about 1,030. |
 | After 15 s, only a full cut is widened | One plan of four links at 85 s, for a cut that limited nothing, took the worst 20 s from 0.86 to 0.76 and the p99 to 6 s. |
+| After 35 s, no huddle is called | In the rig, a search that had failed for a minute was lucky at last, on two sites of five. This rule came after all the runs above. |
 | Only a tablet with slow links goes on swapping for its own | We first excused every tablet whose own links were near the pace. One such swap at 84 s broke three promises. |
 | No huddle is called where 64 or more are in reach, or the view lacks half of them | One in a large crew filled up with its own members, and bound the gateway. A cut stayed at 96, where swaps found 191. On even sites, plans went on past 60 s. |
 | The 15 s begin when the post first holds back | A load that crept past the cut found the huddles over. |
 | Twelve hops out, the stream's stamps count as the post's beat, and a lag must have lasted a second to hint at a cut | Tablets gave up the post about 1,000 times in a run, and swaps fed themselves. That was traced before huddles, and not measured again by itself. |
-| On a long trip, the post climbs to a wider cut with no new search | On links that had stood for 25 s, its step of 1.3 jammed the site at 72 s: a share of 0.78, and a p99 of 6.3 s. |
+| On a long trip of 32 hops or more, the post climbs to a wider cut with no new search | On links that had stood for 25 s, its step of 1.3 jammed the site at 72 s: a share of 0.78, and a p99 of 6.3 s. |
 
 ## The search
 

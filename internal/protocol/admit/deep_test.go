@@ -70,7 +70,7 @@ func TestADeepSiteClimbsToAWiderCutWithNoLeapPastIt(t *testing.T) {
 	const before, after = 800, 1000
 	f := newFunnel()
 	f.late = 3 * second
-	f.tamper = func(w *wire.Worst) { w.Queue = max(w.Queue, 0.1) } // some link of so many always has a few frames waiting
+	f.tamper = func(w *wire.Worst) { w.Deepest, w.Queue = 100, max(w.Queue, 0.1) } // some link of so many always has a few frames waiting
 	f.run(flatOut, before, time.Minute)
 	for range 60 {
 		if o := f.run(flatOut, after, 2*second); o.admitted > gentle*after {

@@ -60,7 +60,7 @@ func (c *Chooser) callHuddle(now time.Duration) bool {
 		return false
 	}
 	cut := c.narrowest()
-	widest, _ := c.worthAHuddle(now)
+	widest := c.worthAHuddle(now)
 	if cut < widest {
 		h.called++
 		c.joinHuddle(now, control.Here, call{topic{c.config.Identity.ID, h.called}, uint64(cut), 0})
@@ -118,8 +118,7 @@ func (c *Chooser) attendHuddle(now time.Duration) {
 		h.answered = true
 		c.heardAnswer(now, c.ownAnswer())
 	case h.via == control.Here && age >= gatherTime:
-		widest, gain := c.worthAHuddle(now)
-		found := newRegion(h.caller, h.answers, c.leastBelieved).replan(widest, gain, c.config.Random)
+		found := newRegion(h.caller, h.answers, c.leastBelieved).replan(c.worthAHuddle(now), planGain, c.config.Random)
 		found.topic = h.topic
 		c.heardPlan(now, control.Here, found)
 	}

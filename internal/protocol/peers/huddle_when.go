@@ -14,7 +14,7 @@ const (
 	eagerTime, wideShare = 15 * time.Second, 0.72
 	// After that the cut must be full: under fullTimes the lasting pace. A plan holds up the stream for seconds.
 	fullTimes = 1.08
-	// A plan must widen the cut by planGain, until the node has settled.
+	// A plan must widen the cut by planGain.
 	planGain = 1.05
 	// A cut is believed down to this share of what seems to be carried, since both ends' measures err and the lower counts.
 	believedShare = 0.9
@@ -52,16 +52,16 @@ func (c *Chooser) isInAValley() bool {
 	return c.huddle.large && heard > choicePerSlot*c.config.MaxLinks && heard < fewPeers && 2*c.view.hidden < heard
 }
 
-// worthAHuddle is the width under which a cut is, and by what factor a plan must widen it.
-func (c *Chooser) worthAHuddle(now time.Duration) (widest, gain float64) {
+// worthAHuddle is the width under which a cut is. A node that has settled calls none: a search that is repeated for ever is lucky in the end, and its plan holds up a steady stream.
+func (c *Chooser) worthAHuddle(now time.Duration) float64 {
 	full := fullTimes * c.backlog.lasting
 	switch {
 	case now < c.huddle.eagerTo:
-		return max(full, c.wideEnough()), planGain
+		return max(full, c.wideEnough())
 	case c.auction.settled(now):
-		return min(full, c.wideEnough()), leastReserveGain
+		return 0
 	}
-	return min(full, c.wideEnough()), planGain
+	return min(full, c.wideEnough())
 }
 
 // weighHuddles is called at each scan. The eager time waits until the post holds back and the links are steady, which may be long after a change.
@@ -105,14 +105,14 @@ func (c *Chooser) isWeakest() bool {
 }
 
 // besideHuddles is the cut that a swap must beat, so that it undoes no plan. Swaps are left the cuts that are too large for the view, and a full one that huddles have failed to widen.
-func (c *Chooser) besideHuddles(p *peer, hinted float64) float64 {
+func (c *Chooser) besideHuddles(now time.Duration, p *peer, hinted float64) float64 {
 	v, b, at := &c.view, &c.backlog, c.view.placeOf(p.id)
 	switch believed := c.isBelieved(v.sure.to(at)); {
 	case !believed && p.rare():
 		return hinted
 	case !believed:
 		return max(hinted, c.wideEnough())
-	case c.huddle.vain > 1:
+	case c.huddle.vain > 1, c.auction.settled(now):
 		if seen := v.cutTo(at, p.rate, b.carried()); seen < min(fullTimes*b.lasting, c.wideEnough()) {
 			return seen
 		}
