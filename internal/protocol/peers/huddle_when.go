@@ -113,7 +113,7 @@ func (c *Chooser) besideHuddles(now time.Duration, p *peer, hinted float64) floa
 	case !believed:
 		return max(hinted, c.wideEnough())
 	case c.huddle.vain > 1, c.auction.settled(now):
-		if seen := v.cutTo(at, p.rate, b.carried()); seen < min(fullTimes*b.lasting, c.wideEnough()) {
+		if seen := v.cutTo(at, p.rate, b.carried()); seen < min((1+paceDoubt)*b.lasting, c.wideEnough()) { // surely full, since a swap holds up the stream too
 			return seen
 		}
 	}
