@@ -29,7 +29,7 @@ With a reader of the latest that stays, a levee of 48 gains 73%, from 33%, on on
 
 - That orders alone made the levee late.
 - That giving up the gap for such a neighbour costs little. The other neighbours then find the links idle, and follow one by one. That took the levee from 74% back to 36%.
-- That [the second window could go back for that neighbour](lost/second-window-goes-back.patch) instead. The levee gained 62%, but two fault tests showed current tablets waiting.
+- That [the second window could go back for that neighbour](lost/second-window-goes-back.patch) instead. The levee gained 62%, but a site under churn broke `admission` and `delay`.
 - That a jump may start the scheduler afresh. The symbols that it then gains again inflate the tablet's ceiling.
 - That the change itself had cost a kept trial 12% of its rate. It had only moved the trial onto [another bug](bugs/skipped-history-takes-a-full-cut.md).
 

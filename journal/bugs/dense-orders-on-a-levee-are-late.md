@@ -14,11 +14,14 @@ Those are one run before [the bound](../one-bound-on-the-backlog.md) and one aft
 
 **Traced in part.** A tablet that has jumped for a passing reader gives its gap to the fetcher if a neighbour needs packets from between its two windows (`strandsNeighbour`), and all the others follow. The first tablet that the checker names gains 36% of its flow.
 
-[Having the second window go back for those packets](../lost/second-window-goes-back.patch) gave 62%. On a levee of 30, three seeds gave 62%, and over 85% twice, where two give 23% and 35%. It is undone, since it left current tablets waiting.
-One stood still for 10 s behind an emptied neighbour (`TestATabletThatPressesDoesNotStarveACurrentOneBehindIt`), and a site under churn broke `admission` and `delay` (`TestUnderChurnAnSOSDoesNotWaitBehindTheStream`).
+[Having the second window go back for those packets](../lost/second-window-goes-back.patch) gave 62%. On a levee of 30, three seeds gave 62%, and over 85% twice, where two give 23% and 35%. It is undone, since it broke two fault tests:
+
+- `TestATabletThatPressesDoesNotStarveACurrentOneBehindIt`: a current tablet stood still for 10 s. The window went back only for one that said it was starved, and this one kept gaining later blocks. The patch now goes back once a neighbour's first block has stood still for a second, and passes that test and the levee's own.
+- `TestUnderChurnAnSOSDoesNotWaitBehindTheStream`: a minute after the churn, a tablet still lacks 11.3 s of the cut, which breaks `admission` and `delay`. The patch still fails this, and why is not traced. In the samples read, the stranded neighbour was within a block of the live run.
+  It fails too if the gap is given up only for a neighbour that has stood still for a second, or only where no reader waits for it. So `strandsNeighbour` may help there just by ending a refill early.
 
 **Why it is open.** Even with that patch, for the first 20 s, missed orders that are fetched early take up to half of each link of the cut, since every tablet has an allowance of its own. They come again with the backlog. Tablets that relay the live stream unasked take more.
-The post then nearly stops for the backlog, which breaks `delay`. These were tried on top of it, on the levee of 30, and none is kept, since each takes from what it was made for:
+The post then nearly stops for the backlog, which breaks `delay`. These were tried on top of its first form, on the levee of 30, and none is kept, since each takes from what it was made for:
 
 | option | `rate` | stale at the 95th percentile |
 | --- | --- | --- |
