@@ -45,10 +45,15 @@ func (s sending) hasPassed(e cot.Event, call cotnet.Call) bool {
 	if call.IsDatagram() {
 		return s.isTimedAfter(e) && call.MayHaveBeenOvertaken(s.call, s.came)
 	}
+	if !s.call.ShowsOrder() { // every standing connection precedes a datagram, however long after it its bytes were written
+		return call.MayBringWhatPreceded(s.call) && (s.isTimedAfter(e) || s.call.IsDatagram() && time.Since(s.came) < cotnet.LongestFlight && !s.isTimedBefore(e))
+	}
 	return call.MayBringWhatPreceded(s.call) && (e.HasTime() && !e.Time.After(s.sent) || !e.HasTime() && call.Precedes(s.call))
 }
 
 func (s sending) isTimedAfter(e cot.Event) bool { return e.HasTime() && e.Time.Before(s.sent) }
+
+func (s sending) isTimedBefore(e cot.Event) bool { return e.HasTime() && e.Time.After(s.sent) }
 
 // mayHaveSent reports that an event may be this one's copy. ATAK sends each to its server and to a group too.
 func (s sending) mayHaveSent(e cot.Event, call cotnet.Call) bool {
@@ -83,7 +88,7 @@ func (a *alarms) hear(e cot.Event, call cotnet.Call) cot.Event {
 		if !isKnown {
 			raised = map[string]alert{}
 		}
-		if stands && call.IsDatagram() && !e.Time.After(last.sent) { // it may be a copy, which says nothing of the order of its sender's calls
+		if stands && call.IsDatagram() && !last.isTimedBefore(e) { // it may be a copy, which says nothing of the order of its sender's calls
 			raised[e.Label()] = alert{e.To, last.sending}
 		} else if !last.hasPassed(e, call) || last.call.IsDatagram() && last.mayHaveSent(e, call) { // or the older alert's end would end the newer too
 			raised[e.Label()] = alert{e.To, sendingOf(e, call)}

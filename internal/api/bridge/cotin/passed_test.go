@@ -229,3 +229,36 @@ func TestWhatALaterConnectionHasPassedIsMarkedAndEndsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASenderWithNoClockCanEndAnAlertThatCameAsADatagram(t *testing.T) {
+	now, connection := time.Now().Truncate(time.Second), callFromHere(t)
+	clocks := map[string]func([]byte) []byte{"no": func(xml []byte) []byte { return filledInTimes.ReplaceAll(xml, nil) }, "a stopped": bytes.Clone}
+	for name, timed := range clocks {
+		alarm := func() cot.Event { return eventIn(t, timed([]byte(worded("T", "b-a-o-tbl", "", now)))) }
+		end := eventIn(t, timed(cot.Cancellation("T", now)))
+		both := quietAlarms()
+		both.hear(alarm(), connection)
+		later := alarm()
+		if !later.HasTime() {
+			later.Time = now.Add(time.Second) // its arrival
+		}
+		if both.hear(later, datagramFromHere()); both.hear(end, connection).Passed {
+			t.Errorf("with %s clock, a copy keeps an alert from its end", name)
+		}
+		for _, age := range []time.Duration{-time.Hour, cotnet.LongestFlight} { // the first has just come, however slow the test
+			alone := quietAlarms()
+			alone.raised.put("T", map[string]alert{alarm().Label(): {sending: sending{alarm().Time, datagramFromHere(), now.Add(-age)}}})
+			if isPassed := alone.hear(end, connection).Passed; isPassed != (age < 0) {
+				t.Errorf("with %s clock, %v after a datagram, an end is passed: %v", name, age, isPassed)
+			}
+		}
+	}
+}
+
+func TestACaughtEndByAStoppedClockEndsAnAlertThatOnlyTheStateHas(t *testing.T) {
+	raised, now := quietAlarms(), time.Now().Truncate(time.Second)
+	raised.recall(eventIn(t, []byte(worded("T", "b-a-o-tbl", "", now))), 0)
+	if raised.hear(eventIn(t, cot.Cancellation("T", now)), cotnet.Lost(7)).Passed {
+		t.Error("it is passed")
+	}
+}

@@ -12,8 +12,8 @@ const (
 	// Linux gives up a handshake after 63 s, and bytes that get no answer after about 15 minutes.
 	longestHandshake = 2 * time.Minute
 	longestHold      = 16 * time.Minute
-	// longestFlight is how long a datagram is taken to be on its way, at most.
-	longestFlight = 5 * time.Second
+	// LongestFlight is how long a datagram is taken to be on its way, at most.
+	LongestFlight = 5 * time.Second
 )
 
 // Call is where a connection came from, and between which times it was begun. A datagram is a call of its own.
@@ -35,6 +35,9 @@ func DatagramFrom(host netip.Addr) Call {
 func Lost(as uint64) Call { return Call{lostAs: as | 1} }
 
 func (c Call) IsDatagram() bool { return c.isDatagram }
+
+// ShowsOrder is false of a datagram, and of Lost(0), which may have been any call.
+func (c Call) ShowsOrder() bool { return !c.isDatagram && c != Lost(0) }
 
 func callOf(connection *net.TCPConn) Call {
 	now := time.Now()
@@ -59,5 +62,5 @@ func (c Call) MayBringWhatPreceded(other Call) bool {
 
 // MayHaveBeenOvertaken reports a datagram that may have been on its way when its host sent what came over the other call at that time.
 func (c Call) MayHaveBeenOvertaken(other Call, came time.Time) bool {
-	return c.isDatagram && c.host == other.host && c.latest.Sub(came) < longestFlight
+	return c.isDatagram && c.host == other.host && c.latest.Sub(came) < LongestFlight
 }
