@@ -21,6 +21,8 @@ const (
 	webpTiles, avifTiles                  = 4, 5
 	deepestDirectory, largestPart         = 4, 32 << 20
 	layerTag, pngOpening, pngChunkFraming = 0x1a, "\x89PNG\r\n\x1a\n", 12
+	jpegOpening, jpegScan, jpegEnd        = "\xff\xd8", "\xff\xda", "\xff\xd9"
+	jpegProgressive, jpegRestarts         = "\xff\xc2", "\xff\xdd"
 )
 
 // ErrDamaged is wrapped by any error but the reader's.
@@ -142,22 +144,29 @@ func (a *archive) checkTile(place extent) error {
 	return err
 }
 
+// isWhole goes by a picture's own opening, as a browser does, whatever kind of picture the header names.
 func isWhole(tile []byte, format byte) bool {
-	switch format {
-	case vectorTiles:
+	switch {
+	case format == vectorTiles:
 		return isLayers(tile)
-	case pngTiles:
-		return isPNG(tile)
-	case jpegTiles:
-		size, err := jpeg.DecodeConfig(bytes.NewReader(tile))
-		if err == nil && size.Width*size.Height <= largestPart {
-			_, err = jpeg.Decode(bytes.NewReader(tile))
-		}
-		return err == nil || errors.As(err, new(jpeg.UnsupportedError))
-	case webpTiles:
-		return len(tile) > 8 && string(tile[:4]) == "RIFF" && int64(binary.LittleEndian.Uint32(tile[4:])) <= int64(len(tile)-8)
+	case format < pngTiles || format > avifTiles || len(tile) <= 8:
+		return false
+	case string(tile[:2]) == jpegOpening:
+		return isJPEG(tile)
+	case string(tile[:4]) == "RIFF":
+		return int64(binary.LittleEndian.Uint32(tile[4:])) <= int64(len(tile)-8)
 	}
-	return format == avifTiles && len(tile) > 8 && string(tile[4:8]) == "ftyp"
+	return string(tile[4:8]) == "ftyp" || isPNG(tile)
+}
+
+func isJPEG(tile []byte) bool {
+	size, err := jpeg.DecodeConfig(bytes.NewReader(tile))
+	if err == nil && bytes.Contains(tile, []byte(jpegProgressive)) && bytes.Contains(tile, []byte(jpegRestarts)) { // Go cannot decode all of those
+		return bytes.LastIndex(tile, []byte(jpegEnd)) > bytes.LastIndex(tile, []byte(jpegScan))
+	} else if err == nil && size.Width*size.Height <= largestPart {
+		_, err = jpeg.Decode(bytes.NewReader(tile))
+	}
+	return err == nil || errors.As(err, new(jpeg.UnsupportedError))
 }
 
 func isLayers(tile []byte) bool {

@@ -3,6 +3,7 @@ package pmtiles
 import (
 	"bytes"
 	"compress/gzip"
+	_ "embed"
 	"encoding/binary"
 	"errors"
 	"image"
@@ -42,12 +43,18 @@ func fileOf(format, compression byte, tile []byte) []byte {
 	return slices.Concat(opening, root, leaf, bytes.Repeat(tile, tileCount))
 }
 
+// progressiveJPEG has restart markers, and was written by libjpeg.
+//
+//go:embed testdata/progressive-with-restarts.jpg
+var progressiveJPEG []byte
+
 func samples() map[string][]byte {
 	var asPNG, asJPEG bytes.Buffer
 	picture, layer := image.NewGray(image.Rect(0, 0, 16, 16)), []byte("\x1a\x07\x0a\x05water")
 	_, _ = png.Encode(&asPNG, picture), jpeg.Encode(&asJPEG, picture, nil) // a buffer takes all
 	return map[string][]byte{
 		"gzipped MVT": fileOf(vectorTiles, gzipped, packed(layer)), "MVT": fileOf(vectorTiles, 1, layer), "PNG": fileOf(pngTiles, 1, asPNG.Bytes()), "JPEG": fileOf(jpegTiles, 1, asJPEG.Bytes()),
+		"PNG among JPEG": fileOf(jpegTiles, 1, asPNG.Bytes()), "JPEG among PNG": fileOf(pngTiles, 1, asJPEG.Bytes()), "progressive JPEG": fileOf(jpegTiles, 1, progressiveJPEG),
 		"WebP": fileOf(webpTiles, 1, []byte("RIFF\x04\x00\x00\x00WEBP")), "AVIF": fileOf(avifTiles, 1, []byte("\x00\x00\x00\x0cftypavif")),
 	}
 }
@@ -75,6 +82,12 @@ func TestAFlippedBitIsFoundWhereThereAreChecksums(t *testing.T) {
 		if file[len(file)-16] ^= 1; !errors.Is(check(file), ErrDamaged) {
 			t.Errorf("%s passes", name)
 		}
+	}
+}
+
+func TestAProgressiveJPEGThatLacksItsEndIsDamaged(t *testing.T) {
+	if !errors.Is(check(fileOf(jpegTiles, 1, progressiveJPEG[:len(progressiveJPEG)-8])), ErrDamaged) {
+		t.Error("it passes")
 	}
 }
 
