@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -98,8 +99,11 @@ Beside the folder "site" it exits 1 unless that site has signed them. Elsewhere,
 				notice(cmd, "updates %d to %d are not in %s", first, last, args[0])
 			},
 		}
+		var unchecked error
 		if authority, err := enrol.Office(defaultSiteFolder).Authority(); err == nil && *site == "" {
 			reading.Own = authority.Reader()
+		} else if folder, statErr := os.Stat(defaultSiteFolder); statErr == nil && folder.IsDir() && *site == "" {
+			unchecked = fmt.Errorf("the folder %q has no key to check this record by, so anybody may have written it. Give the site's name with --site: %w", defaultSiteFolder, err)
 		}
 		if sought.isNarrow() {
 			reading.MayWant = sought.mayWant
@@ -118,7 +122,7 @@ Beside the folder "site" it exits 1 unless that site has signed them. Elsewhere,
 		if errors.Is(err, stick.ErrNotOwn) {
 			err = fmt.Errorf("%w than the one in the folder %q, so anybody may have written it. If you expect that, give its name with --site", err, defaultSiteFolder)
 		}
-		if err = errors.Join(out.Flush(), err, errors.Join(unsaved...)); withheld > 0 {
+		if err = errors.Join(out.Flush(), err, unchecked, errors.Join(unsaved...)); withheld > 0 {
 			notice(cmd, "%d packets that were published under a revoked key are withheld, and not shown", withheld)
 		}
 		if *folder == "" {

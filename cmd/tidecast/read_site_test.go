@@ -42,4 +42,12 @@ func TestBesideASitesFolderReadPassesOnlyThatSitesRecord(t *testing.T) {
 			t.Errorf("%q gives %q, %v", args, out, err)
 		}
 	}
+	here = t.TempDir()
+	noError(t, os.Mkdir(filepath.Join(here, defaultSiteFolder), 0o700))
+	if out, err := read(theirStick); err == nil || !strings.Contains(out, "--site") || !strings.Contains(out, "\ttheirs") {
+		t.Errorf("beside a folder with no key, it gives %q, %v", out, err)
+	}
+	if out, err := read(theirStick, "--site", status.Site); err != nil {
+		t.Errorf("with the site's name, it gives %q, %v", out, err)
+	}
 }
