@@ -281,7 +281,7 @@ paths:
   /v1/orders:
     get:
       operationId: orders
-      summary: The post's latest 16 urgent updates, the newest first, without crews' reports. A post that is opening its term answers 503.
+      summary: The post's latest 16 urgent updates, the newest first, without crews' reports. A post that may lack some of them marks each as partial. It answers 503 while it opens its term, and while it fetches such history and has given no order since.
       responses:
         "200": {description: It is empty on any node but the post., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Order"}}}}}
         "503": {$ref: "#/components/responses/Problem"}
@@ -933,6 +933,7 @@ components:
         sender: {type: string}
         asked_s: {type: number, description: For how long this post has been asking.}
         gathering: {type: boolean, description: Some tablets may not have had time to answer or may have answered an earlier post.}
+        partial: {type: boolean, description: "Only in the list of orders: the post lacks some of its history, so the list may lack earlier ones."}
         to: {type: array, items: {type: string}, description: The call signs and teams that it is addressed to.}
         to_unsure: {type: boolean, description: "The post could not tell whom they mean, so every tablet is listed."}
         first_post: {type: string, enum: [acknowledged, received, missing], description: "The list that has the site's first post, while another node is the post."}
@@ -971,6 +972,7 @@ components:
         sender: {type: string}
         asked_s: {type: number, description: For how long this post has been asking.}
         gathering: {type: boolean, description: Some tablets may not have had time to answer or may have answered an earlier post.}
+        partial: {type: boolean, description: "Only in the list of orders: the post lacks some of its history, so the list may lack earlier ones."}
         to: {type: array, items: {type: string}, description: The call signs and teams that it is addressed to.}
         to_unsure: {type: boolean, description: "The post could not tell whom they mean, so every tablet is listed."}
         first_post: {type: string, enum: [acknowledged, received, missing], description: "The list that has the site's first post, while another node is the post."}

@@ -21,7 +21,7 @@ var (
 	ErrNoReceiptsHere         = rollcall.ErrNotPost
 )
 
-var errOrdersUnread = errors.New("the post is opening its term, and cannot list its orders yet: ask again")
+var errOrdersUnread = errors.New("the post has not read its history, and cannot list its orders yet: ask again")
 
 // Order is an urgent update, with how many tablets are on each of the lists in its Receipts.
 type Order struct {
@@ -38,8 +38,10 @@ type Order struct {
 	// Asked is for how many seconds this post has been asking. In the first few, receipts are still on their way.
 	Asked float64 `json:"asked_s"`
 	// Gathering says that the lists are not complete yet: some tablets may not have had time to answer, or may have answered an earlier post.
-	Gathering bool        `json:"gathering,omitzero"`
-	Counts    OrderCounts `json:"counts"`
+	Gathering bool `json:"gathering,omitzero"`
+	// Partial says, in a list of orders, that the post lacks some of its history, so the list may lack earlier ones.
+	Partial bool        `json:"partial,omitzero"`
+	Counts  OrderCounts `json:"counts"`
 	// FirstPost names the list that has the site's first post, which is no crew's tablet. It is empty while that is the post.
 	FirstPost string `json:"first_post,omitzero"`
 }
@@ -120,12 +122,21 @@ func (n *Node) Receipts(order Cursor) (Receipts, error) {
 func (n *Node) Orders() ([]Order, error) {
 	var rolls []rollcall.Roll
 	var changes site.Changes
-	for searching := true; searching; {
+	var isPartial bool
+	for turn, searching := 0, true; searching; turn++ {
 		err := n.try(func(now time.Duration) error {
-			if n.core.Ledger().Election().Polling() {
+			log, call := n.core.Ledger(), n.core.RollCall()
+			if log.Election().Polling() {
 				return errOrdersUnread
-			} else if searching = n.core.RollCall().Search(now); !searching {
-				rolls, changes = n.core.RollCall().Newest(now), n.core.Ledger().RosterChanges(now)
+			} else if turn == 0 {
+				call.SearchAgain()
+			}
+			if searching = call.Search(now); searching {
+				return nil
+			}
+			rolls, changes, isPartial = call.Newest(now), log.RosterChanges(now), call.MayLackOrders()
+			if hasNewOrder := len(rolls) > 0 && rolls[0].Cursor.Term == log.View().Term(); isPartial && log.Mending() && !hasNewOrder {
+				return errOrdersUnread // a gap may take hours, and the receipts of a new order cannot wait for it
 			}
 			return nil
 		})
@@ -136,6 +147,7 @@ func (n *Node) Orders() ([]Order, error) {
 	orders := make([]Order, len(rolls))
 	for i, roll := range rolls {
 		orders[i] = n.receiptsOf(roll, changes).Order
+		orders[i].Partial = isPartial
 	}
 	return orders, nil
 }

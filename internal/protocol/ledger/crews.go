@@ -26,7 +26,7 @@ func (h host) AuthorOf(proof string) (site.Member, bool) {
 }
 
 func (h host) UrgentIn(n uint64) (found []offers.Urgent, quiet uint64, isRead bool) {
-	orders, quiet, isRead := h.l.OrdersIn(n)
+	orders, quiet, isRead, _ := h.l.OrdersIn(n)
 	for _, u := range orders {
 		found = append(found, offers.Urgent{Name: u.Name, Label: u.Label, Superseded: u.Superseded})
 	}

@@ -122,15 +122,16 @@ func (l *Ledger) lastBefore(at Cursor) (seq uint64) {
 	return seq
 }
 
-// OrdersIn lists those that end in accepted packet n, if the node can read that packet and them. No other ends from packet quiet on.
-func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64, read bool) {
+// OrdersIn lists those that end in accepted packet n, if the node can read that packet and them. No other ends from packet quiet on,
+// unless it has passed over what is lost for now.
+func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64, read, hasPassedOver bool) {
 	if l.term == nil || n >= l.history.urgent.Packets() {
-		return nil, 0, false
+		return nil, 0, false, false
 	}
 	p, err := packet.Parse(l.history.glances.Packet(n, nil))
 	if err != nil {
 		quiet, read = l.lostFrom(n)
-		return nil, quiet, read
+		return nil, quiet, read, read
 	}
 	for seq, end := range p.Ends() {
 		if !end.Urgent || end.Echo {
@@ -143,17 +144,17 @@ func (l *Ledger) OrdersIn(n uint64) (orders []Order, quiet uint64, read bool) {
 		record, lacking, whole := l.reading.Bodies.Update(func(n uint64) []byte { return l.history.glances.Packet(n, nil) }, n, p, end)
 		if whole {
 			orders = append(orders, Order{updateAt(Cursor{Site: l.me.Site, Term: p.Term, Seq: seq}, record), packet.BlockStart(first), n + 1})
-		} else if _, lost := l.lostFrom(lacking); !lost {
-			return nil, 0, false
+		} else if _, hasPassedOver = l.lostFrom(lacking); !hasPassedOver {
+			return nil, 0, false, false
 		}
 	}
 	if !p.HasSkip() {
-		return orders, 0, true
+		return orders, 0, true, hasPassedOver
 	}
-	return orders, n - min(n, p.Skip), true
+	return orders, n - min(n, p.Skip), true, hasPassedOver
 }
 
-// lostFrom is the start of the hole that packet n is in, if that will never be mended.
+// lostFrom is the start of the hole that packet n is in, if nobody in reach can mend that.
 func (l *Ledger) lostFrom(n uint64) (from uint64, lost bool) {
 	from, to := l.history.glances.Absent(n)
 	return from, from < to && l.history.glances.Lost(from, to)
@@ -162,7 +163,7 @@ func (l *Ledger) lostFrom(n uint64) (from uint64, lost bool) {
 // OrderAt is update seq, if that is urgent and the node holds its end.
 func (l *Ledger) OrderAt(seq uint64) (_ Order, found bool) {
 	if l.term != nil && seq > 0 {
-		orders, _, _ := l.OrdersIn(l.history.urgent.Place(seq))
+		orders, _, _, _ := l.OrdersIn(l.history.urgent.Place(seq))
 		for _, order := range orders {
 			if order.Cursor.Seq == seq {
 				return order, true

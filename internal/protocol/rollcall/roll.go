@@ -82,6 +82,19 @@ func (r *RollCall) Search(now time.Duration) (more bool) {
 	return more
 }
 
+// SearchAgain has the search go back to what it passed over as lost.
+func (r *RollCall) SearchAgain() {
+	if r.leads() {
+		s := &r.caller.search
+		s.spans, s.lost = append(s.spans, s.lost...), nil
+	}
+}
+
+// MayLackOrders reports that some of the latest may be in packets that the search has not read.
+func (r *RollCall) MayLackOrders() bool {
+	return r.leads() && len(r.caller.search.spans)+len(r.caller.search.lost) > 0
+}
+
 // Newest has the rolls of the post's latest orders, the newest first. Any other node has none.
 func (r *RollCall) Newest(now time.Duration) (rolls []Roll) {
 	if !r.leads() || r.isOutdated() || len(r.caller.newest) == 0 {

@@ -62,7 +62,7 @@ type Stream interface {
 	Quiet() (from, to uint64)
 	Holds(from, to uint64) bool
 	HasPassed(seq, from uint64) bool
-	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64, read bool)
+	OrdersIn(n uint64) (orders []ledger.Order, quiet uint64, read, hasPassedOver bool)
 	OrderAt(seq uint64) (ledger.Order, bool)
 	FindOrder(search *ledger.OrderSearch, at ledger.Cursor) (order ledger.Update, ended bool)
 	OtherNames(now time.Duration, seq uint64) []ledger.Name

@@ -182,16 +182,17 @@ func TestARevokedMemberGivesUpItsNumber(t *testing.T) {
 // mendedStream has one order, in a packet that cannot be read at first.
 type mendedStream struct {
 	*stream
-	mended bool
+	mended, isLost bool
 }
 
 func (*mendedStream) Quiet() (from, to uint64) { return 9, 9 }
+func (*mendedStream) Leads() bool              { return true }
 
-func (s *mendedStream) OrdersIn(uint64) ([]ledger.Order, uint64, bool) {
+func (s *mendedStream) OrdersIn(uint64) ([]ledger.Order, uint64, bool, bool) {
 	if !s.mended {
-		return nil, 0, false
+		return nil, 0, s.isLost, s.isLost
 	}
-	return []ledger.Order{{Update: ledger.Update{Cursor: ledger.Cursor{Seq: 9}}, To: 9}}, 0, true
+	return []ledger.Order{{Update: ledger.Update{Cursor: ledger.Cursor{Seq: 9}}, To: 9}}, 0, true, false
 }
 
 func TestThePostComesBackToAPacketThatItCouldNotRead(t *testing.T) {
@@ -202,6 +203,23 @@ func TestThePostComesBackToAPacketThatItCouldNotRead(t *testing.T) {
 	log.mended = true
 	if r.caller.wake(r.caller.deadline()); len(r.caller.newest) != 2 {
 		t.Error("it has not found the order")
+	}
+}
+
+func TestThePostKnowsWhileAHoleMayHideOrdersAndFindsThemOnceItIsFilled(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		r := newRig(t)
+		log := &mendedStream{stream: r.stream, isLost: isLost}
+		r.caller.Stream = log
+		call := &RollCall{caller: r.caller, config: Config{Stream: log}}
+		for turn := range 3 {
+			log.mended = turn == 2
+			call.SearchAgain()
+			r.caller.wake(leastGap + time.Duration(turn)*searchRetry)
+			if call.MayLackOrders() == log.mended || len(r.caller.newest) == 2 != log.mended {
+				t.Errorf("lost %v, turn %d: it lists %d orders, and may lack some: %v", isLost, turn, len(r.caller.newest), call.MayLackOrders())
+			}
+		}
 	}
 }
 

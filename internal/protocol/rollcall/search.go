@@ -19,6 +19,8 @@ type search struct {
 	// spans are still to be searched, the newest first. So are the packets from top on.
 	spans []span
 	top   uint64
+	// lost are those that it has passed over. Their holders may return, so they are searched again for each list.
+	lost []span
 	// Unless somebody waits, a new span is begun from topAt on, and gap later at the soonest.
 	// What the last has found is called from callAt on.
 	topAt, gap, callAt time.Duration
@@ -71,17 +73,21 @@ func (c *caller) searchOn(now, by time.Duration) {
 	if at := slices.IndexFunc(s.spans, func(one span) bool { return one.due <= by }); at >= 0 {
 		c.searchLast(now, &s.spans[at])
 	}
-	s.spans = slices.DeleteFunc(s.spans, func(one span) bool {
+	isDone := func(one span) bool {
 		return one.to <= one.from || len(c.newest) == mostNewest && c.marks() <= mostMarks && one.to < c.newest[0].order.To
-	})
+	}
+	s.spans, s.lost = slices.DeleteFunc(s.spans, isDone), slices.DeleteFunc(s.lost, isDone)
 }
 
 // searchLast passes over crews' reports, so that no tablet can push the post's orders out of the call.
 func (c *caller) searchLast(now time.Duration, s *span) {
-	orders, quiet, read := c.Stream.OrdersIn(s.to - 1)
+	orders, quiet, read, hasPassedOver := c.Stream.OrdersIn(s.to - 1)
 	if s.stuck = !read; s.stuck {
 		s.due = now + searchRetry
 		return
+	}
+	if hasPassedOver {
+		c.search.lost = append(c.search.lost, span{from: max(s.from, quiet), to: s.to})
 	}
 	s.to, s.due = quiet, now+searchGap
 	if len(orders) > 0 && c.serial == 0 { // tablets need a call to answer at all

@@ -311,7 +311,8 @@ async function refreshOrders() {
     const {counts: {missing, received, acknowledged}, gathering} = order === shown() ? receipts : order;
     set(button, "textContent", `Order ${order.seq}${order.time ? `, ${new Date(order.time).toLocaleTimeString()}` : ""}` +
       `${order.to ? `, to ${listed(order.to)}` : ""}${order.to_unsure ? " (all crews are listed: the post could not tell who that is)" : ""}${order.text ? `: ${isolate(order.text)}` : ""}\n` +
-      `${whole(missing)} missing, ${whole(received)} only received, ${whole(acknowledged)} acknowledged${gathering ? ", still asking" : ""}`);
+      `${whole(missing)} missing, ${whole(received)} only received, ${whole(acknowledged)} acknowledged${gathering ? ", still asking" : ""}` +
+      `${order.partial && order === sent.at(-1) ? "\nEarlier orders may be missing here: the post lacks some of its history." : ""}`);
     button.value = order === sent[0] ? "" : order.cursor;
     button.ariaPressed = order === shown();
   });
