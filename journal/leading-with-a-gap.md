@@ -35,7 +35,7 @@ A post could already lead over a hole, and a holder could already come back to m
 In trial 7742949 the refill ends about 6 s later, since the fetcher drops its unfinished blocks at each new term. The table's pages also take half of the link from a reader behind the post, which [now breaks `admission` there](bugs/new-post-overruns-a-slow-cut.md).
 
 A report that may have an earlier try in the gap waits for 2 s if it is urgent and 30 s if not, and then goes marked. A routine value under a key that holds no stamp waits for the gap. In a run with a gap of over a minute, forgotten retries of those had replaced later positions.
-Such a retry is heard as waiting until its first try has come. In that run it took over the checker's minute, which broke `heard`.
+Such a retry is heard as waiting until its first try has come. In that run it took over the checker's minute, which [broke `heard`](bugs/retry-waits-for-a-posts-gap.md).
 
 ## A witness with a gap
 
