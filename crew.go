@@ -75,7 +75,7 @@ var (
 
 // Order is an urgent update, with how many tablets are on each of the lists in its Receipts.
 //
-// Fields: Seq, Cursor, Time, Text, Sender, To, ToUnsure, Asked, Gathering, Counts, FirstPost.
+// Fields: Seq, Cursor, Time, Text, Sender, To, ToUnsure, Asked, Gathering, Partial, Counts, FirstPost.
 // See [tidecast/internal/node.Order] for what each means.
 type Order = node.Order
 

@@ -2,6 +2,7 @@
 
 - State: fixed
 - Kind: wrong
+- Case: none
 - Found by: a tester (a model)
 - Test: `TestACaughtEndByAStoppedClockEndsAnAlertThatOnlyTheStateHas`
 

@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: wrong
+- Case: none
 - Found by: a tester (a model)
 - Test: `test/open/remains/expired-value-returns-when-a-cut-off-tablet-restarts.py`
 

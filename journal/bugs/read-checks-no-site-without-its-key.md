@@ -2,6 +2,7 @@
 
 - State: fixed
 - Kind: security
+- Case: none
 - Found by: a tester (a model)
 - Test: `TestBesideASitesFolderReadPassesOnlyThatSitesRecord`
 

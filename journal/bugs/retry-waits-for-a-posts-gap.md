@@ -2,6 +2,7 @@
 
 - State: open
 - Kind: promise
+- Case: none
 - Found by: the simulator
 - Test: `test/open/remains/retry-waits-for-a-posts-gap.py`
 

@@ -1,4 +1,5 @@
-"""A boat that is cut off queues "open" under its program's own key, and its card is replaced. The program reports "closed" under another, and retries "open".
+"""A boat that is cut off queues "open" under its program's own key, and its card is replaced. The program reports "closed" under another,
+and retries "open".
 
 The state should keep "closed", or mark "open". `control` lets the node draw the key."""
 import json
