@@ -47,6 +47,8 @@ These are single runs of the corridor of 600, on builds that differ a little, si
 [A quicker climb](lost/a-quicker-climb-on-a-deep-site.patch) for the post took seed 2 to 0.846, which still misses, so it was left out. Seed 502 was run only with it, and kept every promise at 0.93.
 Crews of 300 on seed 101 went from a recorded 0.65 to 0.82, and [still miss](bugs/poor-links-miss-the-found-cut.md).
 
+Seed 41 was run again at 1adf4db5, with all the rules: it held 1,031 of 1,031 and kept every promise, but at 0.853. So the margin is thin, and turns on where the first search ends.
+
 On the first three seeds the worst tablet gets 30 to 50% more. [What is left](bugs/long-corridor-misses-its-rate.md) is in the use of the links.
 
 ## What each rule is for
