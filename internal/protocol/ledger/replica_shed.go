@@ -138,7 +138,7 @@ func (l *replica) shedAround(now time.Duration, filling uint64) {
 	self.DiskWait = l.log.TrimWait()
 	self.HasSpare = slices.ContainsFunc(l.keepingSpares(), func(spare site.Member) bool { return !h.plan.IsFull(spare.ID) })
 	self.Overfull = len(held) - int(l.roomWithin(0))
-	self.Observers, self.Branches = h.observers, l.shelf.Promise()
+	self.Observers, self.Branches = h.observers, l.shelf.Promise(now)
 	l.noteMet()
 	for from, to := range l.log.SyncedRuns {
 		self.Held.Add(store.Span{From: from, To: to})

@@ -102,6 +102,32 @@ func TestSmallTabletsLetGoOfARecoveredBranchOnlyIfItsPostStillHasIt(t *testing.T
 	}
 }
 
+func TestARestartNeitherMakesNorBreaksAPostsPromiseToKeepItsBranch(t *testing.T) {
+	longtest.Only(t)
+	for segments, wantsPromise := range map[int64]bool{8: false, 100: true} {
+		s := smallIslands(t, 100*segmentBytes, true)
+		s.nodes[0].disk.SetCapacity(segments * segmentBytes)
+		s.publishSegments(0, 1)
+		s.run(10 * time.Second)
+		s.meet()
+		s.publishSegments(0, 3)
+		s.takeOver(3)
+		s.partition()
+		s.await("the branch", time.Minute, func() bool { s.run(time.Second); return s.lacking(3) == 0 })
+		s.run(time.Minute)
+		s.nodes[0].ledger.shed(s.now) // as a roll would
+		s.run(time.Second)
+		for _, when := range []string{"before", "after"} {
+			if shelf := s.nodes[0].ledger.shelf; shelf.Allocated() == 0 || len(shelf.Promise(s.now)) > 0 != wantsPromise {
+				t.Errorf("on %d segments, %s a restart, it keeps %d bytes and promises %v", segments, when, shelf.Allocated(), shelf.Promise(s.now))
+			}
+			s.crash(0)
+			s.nodes[0].disk.SetCapacity(8 * segmentBytes)
+			s.start(0)
+		}
+	}
+}
+
 // loseTheBranchToAThief has the post make a branch with nodes 1 and 2 and die. A thief recovers that, and is revoked.
 func (s *story) loseTheBranchToAThief(branch, afterRecovery func()) {
 	s.publishSegments(0, 4)

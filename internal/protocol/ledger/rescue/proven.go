@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tidecast/internal/base/control"
@@ -15,6 +16,8 @@ import (
 const (
 	// retiredPrefix starts the names of a proven copy's files. It has the branch, and then the history that proved it.
 	retiredPrefix = "recovered-%d-%016x-in-%d-%016x-%d-"
+	// promiseFile is an empty file among a copy's. It is synced before the copy is promised.
+	promiseFile = "promised"
 	// roomGap is how often a growing log is measured against the shelf's Spare.
 	roomGap = time.Second
 )
@@ -25,6 +28,8 @@ const (
 type retired struct {
 	copies []*provenCopy
 	saving bool
+	// promiseAt is when a promise that could not be saved may be tried again.
+	promiseAt time.Duration
 	// The room was last found to be enough at lookedAt, and is not looked at again before lookAt.
 	lookedAt occasion
 	lookAt   time.Duration
@@ -51,7 +56,7 @@ func (s *Shelf) openRetired(now time.Duration, names []string) {
 		var by proof
 		if _, err := fmt.Sscanf(name, retiredPrefix, &term.Count, &term.Nonce, &by.in.Count, &by.in.Nonce, &by.packets); err == nil {
 			if p, err := s.provenCopy(now, term, by); err == nil {
-				p.isPromised = true // an earlier run may have said so
+				p.isPromised = p.isPromised || strings.HasSuffix(name, promiseFile)
 			}
 		}
 	}
@@ -133,13 +138,29 @@ func (s *Shelf) mayDrop(now time.Duration, branch packet.Term, packets stretch.S
 }
 
 // Promise lists the packets of the node's own branches that it will keep for good. It adds to them only while it has room.
-func (s *Shelf) Promise() stretch.Set {
+func (s *Shelf) Promise(now time.Duration) stretch.Set {
 	for _, p := range s.retired.copies {
-		if !p.isPromised && s.isOwn(p.term) && s.isSwept() && !s.retired.saving {
-			p.isPromised = s.Spare() <= s.node.Allowance(s.Spare())
+		if !p.isPromised && !p.recalled && now >= s.retired.promiseAt && s.isOwn(p.term) && s.isSwept() && !s.retired.saving && s.Spare() <= s.node.Allowance(s.Spare()) {
+			s.savePromise(p)
 		}
 	}
 	return s.promised()
+}
+
+func (s *Shelf) savePromise(p *provenCopy) {
+	s.retired.saving = true
+	s.node.Disk.Run(func() error {
+		file, err := p.folder.Open(promiseFile, true)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Close(), p.folder.SyncDir())
+	}, func(now time.Duration, err error) {
+		p.isPromised, s.retired.saving = err == nil, false
+		if s.tendBy(now); err != nil {
+			s.retired.promiseAt = now + diskRetry
+		}
+	})
 }
 
 func (s *Shelf) promised() stretch.Set {
