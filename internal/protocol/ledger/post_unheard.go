@@ -50,10 +50,10 @@ func (p *post) tellAllHeard(now time.Duration) {
 	}
 }
 
-// untoldPromotion is the latest forced term of the history of whose other side no post has signed anything, or nil.
+// untoldPromotion is the latest forced term of the history of which no post has signed that all are heard, or nil.
 func (l *replica) untoldPromotion() *lineage.Term {
 	for term := range l.term.Line {
-		if term.MayHaveBranched() && !term.Alone && !l.keys.OtherSideIsTold(term) {
+		if term.MayHaveBranched() && !term.Alone && !l.keys.AllAreHeard(term) {
 			return term
 		}
 	}

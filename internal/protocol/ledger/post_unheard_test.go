@@ -68,3 +68,29 @@ func TestRevokingItsWitnessesDoesNotAnswerForAFormerPost(t *testing.T) {
 	}
 	m.expectSentBack(15, 10, false, 3, 4)
 }
+
+func TestTheOldPostsReturnSaysNothingOfAnotherPromotion(t *testing.T) {
+	s := threeIslands(t)
+	for _, spare := range []int{6, 3} {
+		s.takeOver(spare)
+		s.publishAt(spare, 5)
+	}
+	listen := func(isBack func(site.ID) bool) TermID {
+		for range 30 {
+			for _, n := range s.nodes {
+				n.ledger.NoteBack(s.now, isBack)
+				n.step()
+			}
+			s.run(time.Second)
+		}
+		return s.nodes[4].ledger.View().UntoldPromotion()
+	}
+	s.partition(6, 7, 8)
+	if listen(func(id site.ID) bool { return id < 6 }).IsZero() {
+		t.Error("a tablet takes its record for whole while the third island is away")
+	}
+	s.partition()
+	if untold := listen(func(site.ID) bool { return true }); !untold.IsZero() {
+		t.Errorf("with all back, a tablet still doubts %v", untold)
+	}
+}

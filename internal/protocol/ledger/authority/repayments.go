@@ -98,7 +98,12 @@ func (k *Keys) SignAllHeard(term, left packet.Term) []byte {
 // OtherSideIsTold reports that a post has signed how far the history went that a forced term left, or that no more is to be heard of it.
 func (k *Keys) OtherSideIsTold(forced *lineage.Term) bool {
 	_, told := k.LastMarked(forced.Parent)
-	return told || slices.ContainsFunc(k.repayments, func(r repayment) bool {
+	return told || k.AllAreHeard(forced)
+}
+
+// AllAreHeard reports that a post has signed the second of those. The first says nothing of another promotion that left the same history.
+func (k *Keys) AllAreHeard(forced *lineage.Term) bool {
+	return slices.ContainsFunc(k.repayments, func(r repayment) bool {
 		isAllHeard := r.To == 0 && !r.Branch.IsZero() && r.Branch != r.Term
 		return isAllHeard && r.key.Equal(k.terms[r.Term]) && !k.IsRevoked(r.key) && !k.Void(r.Term) && k.tree.Find(r.Term).IsOrFollows(forced.Term)
 	})
