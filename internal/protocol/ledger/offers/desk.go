@@ -136,6 +136,7 @@ type ticket struct {
 	mayRepeat          bool         // an earlier post may have taken it
 	mayLoseLabel       bool
 	isOfRoster         bool
+	bodyEnds           bool   // as found with its first piece
 	resumes            bool   // see Offer
 	skips              bool   // the post does not have its publisher's update before
 	repeat             bool   // of an update that another offer brought
@@ -298,9 +299,10 @@ func (d *Desk) Pack(now time.Duration, n uint64, add func(r packet.Record, from 
 	for t := d.nextPiece(n); t != nil; t = d.nextPiece(n) {
 		if t.packed == 0 {
 			t.takenAt, t.firstPacket = now, n // with its first piece, or the time that a large update takes to send would be hidden
+			t.bodyEnds = bodyEnds(t.Record)
 		}
 		record := d.judged(t)
-		record.End = d.isEnd(now, record)
+		record.End = d.isEnd(now, record, t.bodyEnds)
 		taken, used, seq := add(record, t.packed, t.awaited || t.Urgent)
 		if t.queue == nil {
 			d.tookPart(t, taken, used)

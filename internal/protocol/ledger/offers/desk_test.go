@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -283,5 +284,23 @@ func TestAPartThatWaitsForRoomHoldsUpNoRescue(t *testing.T) {
 	o.Recover(0, part, rescue.Heard{}, 0.5)
 	if o.number(); o.Recover(0, part, rescue.Heard{}, 0.5) != rescue.Taken || len(o.log) != 1 || o.Wanted() {
 		t.Errorf("the log has %v", o.log)
+	}
+}
+
+// The body is changed behind the desk's back, which only a second search could notice.
+func TestALongBodyIsSearchedOnceAndNotForEachOfItsPieces(t *testing.T) {
+	const removal, piece = `<event uid="crews/boat" type="t-x-d-d"/>`, 10
+	for first, later := range map[string]string{removal: strings.Repeat(" ", len(removal)), strings.Repeat(" ", len(removal)): removal} {
+		o := newOffice(1)
+		o.offer('a', 1, first)
+		for n := range uint64(len(removal)/piece - 1) {
+			o.Pack(o.now, n, func(r packet.Record, from int, _ bool) (int, float64, uint64) {
+				if r.End != (first == removal) {
+					t.Errorf("from byte %d of %q, whether it is an end is %v", from, first, r.End)
+				}
+				copy(r.Body, later)
+				return piece, piece, 0
+			})
+		}
 	}
 }

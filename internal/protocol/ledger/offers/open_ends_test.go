@@ -19,7 +19,7 @@ func TestADeletionOfAnAlertIsAnEndWhateverItsSubject(t *testing.T) {
 	d.Subjects = oneAlert{}
 	isEnd := func(subject string) bool {
 		r, _ := packet.Record{Body: cot.Deletion(time.Now(), cot.Event{UID: "T", Type: "none"})}.WithLabel(packet.Label{Subject: subject})
-		return d.isEnd(0, r)
+		return d.isEnd(0, r, false)
 	}
 	if !isEnd("cot/T/alert") {
 		t.Fatal("a deletion under the alert's own subject is no end")

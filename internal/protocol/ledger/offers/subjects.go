@@ -121,18 +121,27 @@ func (d *Desk) namesACrew(now time.Duration, subject string, value []byte) bool 
 	return isShown || directory.Knows(name) || site.CheckName(name) == nil && (directory.IsUnsure() || len(d.node.Unlisted()) > 0)
 }
 
-// isEnd picks the routine updates that a screen must have read before it sounds an order, or the post before it lists the calls for help.
-func (d *Desk) isEnd(now time.Duration, r packet.Record) bool {
-	if r.Urgent || r.Bulk || r.Echo || r.Unnumbered {
+// bodyEnds is the part of isEnd that reads the whole body, which must not be done for each piece.
+func bodyEnds(r packet.Record) bool {
+	if r.Urgent || r.Bulk {
 		return false
 	} else if !r.Labelled {
 		return distress.MayRemoveAReport(r.Body)
 	}
 	label, body, _ := r.CutLabel()
+	return label.Sender != "" && distress.Of(body) != distress.None || label.Sender == "" && distress.MayRemoveAReport(body)
+}
+
+// isEnd picks the routine updates that a screen must have read before it sounds an order, or the post before it lists the calls for help.
+func (d *Desk) isEnd(now time.Duration, r packet.Record, byBody bool) bool {
+	if r.Urgent || r.Bulk || r.Echo || r.Unnumbered {
+		return false
+	} else if byBody || !r.Labelled {
+		return byBody
+	}
+	label, body, _ := r.CutLabel()
 	switch {
-	case label.Sender != "" && distress.Of(body) != distress.None, packet.IsCommand(label.Subject) && !isChange(label.Subject), d.namesACrew(now, label.Subject, body):
-		return true
-	case label.Sender == "" && distress.MayRemoveAReport(body):
+	case packet.IsCommand(label.Subject) && !isChange(label.Subject), d.namesACrew(now, label.Subject, body):
 		return true
 	case r.Superseded || label.Subject == "":
 		return false
