@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tidecast/internal/base/assume"
+	"tidecast/internal/protocol/wire"
 )
 
 // crowdFlicker is how many tablets of a crowd may go unheard with none gone, since its links rest and lose frames.
@@ -17,6 +18,14 @@ type restraint struct {
 	base, tablets float64
 	made          float64 // packets since
 	lost          bool    // fewer tablets have been heard since
+	ofCrowd       bool    // base is the flow on a full channel
+}
+
+// noteReturn takes back the loss of a crowd that is all heard again, and has nothing to catch up. Its count may only have dipped while it linked.
+func (r *restraint) noteReturn(pulse *wire.Pulse) {
+	if r.ofCrowd && pulse.Tablets >= r.tablets+crowdFlicker-0.5 && pulse.Ceiling == 0 && pulse.Behind == 0 {
+		r.lost = false
+	}
 }
 
 // follow takes in the packets that were just admitted and the tablets that are heard, and returns the highest pace that is safe.
