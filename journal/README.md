@@ -357,5 +357,5 @@ These record what was found, and decide nothing by themselves.
 | [A key for each speaker](a-key-for-each-speaker.md) | Who chooses the secret for group frames? | Each speaker, and it signs it. Any member could replace one that all shared. |
 | [Where the time goes: the fifth run](where-the-time-goes-at-the-fifth-run.md) | Which rule holds the post back at 6,000 real processes? | A ceiling for 24 tablets on one starved machine. They carried 53% of the load |
 | [The air for 800 nodes](the-air-at-800.md) | Why did 800 real processes leave half of a machine idle? | The radio was one thread. It is now a loop for each 64 nodes, which keeps only its own pairs and runs before them |
-| [Where the time goes: the sixth run](where-the-time-goes-at-the-sixth-run.md) | Do 6,000 real processes now carry a bad hour? | Not yet run |
+| [Where the time goes: the sixth run](where-the-time-goes-at-the-sixth-run.md) | Do 6,000 real processes now carry a bad hour? | No: 88.5% of the load, and 42 s stale on healthy machines. Starved tablets with few links still stop the post |
 | [The cost of a delivery](the-cost-of-a-delivery.md) | Why does a delivery take ten times its roofline? | An empty wake-up takes 35 µs. Naps of 4 ms bring 141 µs to 127, and 157 to 110 on an overloaded machine; the aim of 75 is missed |

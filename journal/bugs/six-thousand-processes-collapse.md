@@ -1,4 +1,4 @@
-# 6,000 real processes carried 53% of their load, and were 103 s stale, since the post slowed for tablets on one starved machine
+# 6,000 real processes carry 88% of their load, since the post still slows for tablets on starved machines
 - State: open
 - Kind: promise
 - Case: N34
@@ -23,6 +23,8 @@ Small simulated sites showed the same stop, and [that was mended](../returns-and
 The fix had two holes, so [the rule has been turned round](../evidence-to-slow-the-post.md).
 
 Since then, 54 real processes in six boxes have lived through such an hour with one box stopped for 70% of the time. All the load was accepted. That box's nine tablets were up to 45 s stale and the others 4.8 s.
-`rate` and `delay` were broken for those nine alone, and the post's status named each. No run of 6,000 has had the new rule, so this stays open.
+`rate` and `delay` were broken for those nine alone, and the post's status named each.
+
+[The sixth](../where-the-time-goes-at-the-sixth-run.md) had the new rule, and better machines. It accepted 88.5%, was 42.5 s stale on healthy machines, and broke `admission`, `rate` and `delay`. The post nearly stopped for 25 s in all, for starved tablets with few links.
 
 **[The ideal scheme](../the-ideal-scheme.md#not-computed)** has no figure here, since its model leaves out processor time.
