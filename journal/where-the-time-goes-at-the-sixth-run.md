@@ -46,7 +46,7 @@ In between, the post made up some of that, at 630 to 790 a second.
 **Starved tablets still stop the post, for 25 s where it was 69.** Those on box 105 were about 20,000 packets behind. One took in exactly 400 frames a second over its only link. Others had one or two links to healthy machines, and the rest to tablets that were starved with them.
 None was named as falling behind in the seconds in which it held the post. So their few links probably passed for full, and [the evidence](evidence-to-slow-the-post.md) that the rule asks for is too easy to give.
 
-`admission` broke after 215 s for 3,295 tablets, of which only about 240 were on starved machines. The checker's cut was then 263, since it counts the starved tablets' own links, while the post admitted about 700. Healthy tablets lagged by more than 5 s of that narrow cut.
+`admission` broke after 215 s for 3,295 tablets, of which only about 240 were on starved machines. The checker's cut was then 263, probably by some starved tablet's own links, while the post admitted about 700. Healthy tablets lagged by more than 5 s of that narrow cut.
 `rate` broke for tablets that were catching up, nearly all on starved machines. `status` named 204 tablets on those machines at some time, and 195 elsewhere.
 
 ## Seconds after a phase's end until tablets had its last update
@@ -116,5 +116,5 @@ Each cell has the first 90% of the tablets, and then the last 10%. After the ret
 ## What stands in the way
 
 1. A starved tablet with few links can still nearly stop the post.
-2. In churn the post admits less than the load. The checker's mean cut was then 143, again by the starved tablets' links, so this run does not show how much the healthy ones could have had.
+2. In churn the post admits less than the load. The checker's mean cut was then 143, which is the worst tablet's, so this run does not show how much the healthy ones could have had.
 3. The first 9 s, whose pile was not cleared until about 60 s. [Why that wait stays](riding-a-vast-site.md#why-the-start-is-not-quicker).
