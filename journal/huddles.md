@@ -77,9 +77,32 @@ A plan takes about 30 ms of one core on a busy machine. On 42 huddles, 24,000 mo
 - We expected huddles to mend the gaps between dense crews too. With swaps beside them there, the worst share fell to 0.63.
 - We took a longer memory of the lag for harmless on small sites. It moved the timing of two kept trials, which failed, so it holds only far from the post.
 
+## Huddles and returns
+
+Three stories of returning tablets failed when huddles came, so we suspected that they harm returns. We compared 08e53d2f with the same build with huddles switched off, on seeds that were not tuned on.
+Stale is the p95, and current is how long those that return take. `tools/returns/sites.py` draws the first four sites, on seeds 811 and 812.
+
+| Site | Stale, with huddles | Without | Current, with huddles | Without |
+| --- | --- | --- | --- | --- |
+| `shift` of 200 | 0.27 and 0.26 s | 0.26 and 0.26 s | 46 and 46 s | 48 and 45 s |
+| `towns` of 160 | 1.3 and 1.6 s | 3.0 and 1.6 s | 32 and 31 s | 33 and 29 s |
+| `crossings` of 120 | 0.25 and 0.25 s | 0.25 and 0.25 s | 61 and 57 s | 59 and 56 s |
+| `valley` of 300 | not finished | | | |
+| Two gates, 70 tablets: median and worst of 8 runs | 8.4 and 17.6 s | 7.5 and 19.6 s | 80 and 89 s | 80 and 89 s |
+| Two gates, 28 tablets: median and worst of 24 seeds | 0.4 and 20.6 s | 1.0 and 15.0 s | 69 and 90 s | 64 and 93 s |
+
+The valleys were stopped for lack of time. By 145 s their posts had accepted 81,646 and 81,676 updates with huddles, and 81,646 and 81,676 without. Their staleness is not known.
+The sites of 70 have a district of 30 or 56. For the site of 28 and the kept trial below, "with huddles" has the floor of 64 taken out.
+
+**Two of the three stories fail as often without huddles.** A huddle in the first seconds changes the draws, and so which seeds fail.
+
+- Behind two gates, the post slows on 4 seeds of 24 with huddles and on 5 without. With 70 tablets it slows in 4 runs of 8 either way. In all four failures on the small site, it slowed before any huddle of the return was called, and every plan was empty. [It slows for the district's backlog](bugs/post-trickles-for-a-district-behind-gates.md).
+- The kept trial `1157425104234217587` [breaks `rate` on 3 of 7 other seeds](bugs/returner-among-starved-gains-too-slowly.md) with no huddle. With them it passed on the six that were run, and on its own seed.
+- `starved-returners` has 24 tablets, and so no huddle now. Seeds 27 to 32 are 6.0, 2.9, 3.8, 3.2, 5.0 and 3.0 s stale. It was 2.9 to 4.8 s on 27 seeds of 7912c1fc, and 5.3 to 8.7 s on the first three of these at 45403919. So it is mostly back, but two seeds are over the old range, which was not traced. It was not run with the floor taken out.
+
+Huddles are still called in a camp that does not hear those that return, once the post slows for them. Those that we traced changed no link, but they hold links still for a second or more. That may be why the small site's median is current 5 s later. The runs are too few to tell.
+
 ## Small sites are left out
 
-Huddles broke two tests of returns on small sites, so a site of under 64 calls none. We had measured no gain there. Both tests run as they did before, and the ways in which they failed are not mended.
-
-- In the kept trial `1157425104234217587`, one huddle at 6 s changed the draws, and the returning tablet gained 47% of its flow. No huddle was held after it returned. It kept losing links, and was twice down to one. So that trial passes by its timing.
-- In `TestAGateKeepsTheLinksThatItsStreamNeeds`, no huddle changed a link. But the camp behind the gates, which does not hear those that return, held four during the return, and the post slowed. We did not find whether that came of the links held still, or of the draws. It may happen on a large site too.
+A site of under 64 calls no huddle. The floor was put in to make the gate's test and the kept trial pass, when we took huddles for the cause. It mends neither, and the two bugs above show with it.
+It stays because no gain has been measured on small sites, and because taking it out changes the draws of the small kept trials, which have not been run that way.

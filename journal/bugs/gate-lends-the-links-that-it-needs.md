@@ -11,4 +11,4 @@
 
 **Fix.** A gate lends a second slot only while its links to current peers still carry the stream (`isDoor` and `spares` in `peers/returning.go`). The post now slows on none of the 14 seeds.
 
-**What it cost.** The district is current later where the post used to stop for it: in 89 s from 55 on one seed, and in 109 s from 80 on another. It can [still gain too slowly](district-behind-two-gates-slows-the-post.md).
+**What it cost.** The district is current later where the post used to stop for it: in 89 s from 55 on one seed, and in 109 s from 80 on another. It can [still gain too slowly](district-behind-two-gates-slows-the-post.md), and on later builds the post [slows for the district itself](post-trickles-for-a-district-behind-gates.md) on some seeds.

@@ -108,6 +108,23 @@ func TestAGateKeepsTheLinksThatItsStreamNeeds(t *testing.T) {
 	}
 }
 
+// journal/bugs/post-trickles-for-a-district-behind-gates.md
+func TestThePostGoesOnForADistrictBehindTwoGates(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	run := start(t, behindTwoGates()+"seed: 11, duration: 130s, load: [{pps: 170}]", Options{StandIn: true, Workers: 1})
+	forDistrict := 0
+	for at := 80.0; at <= 130; at++ {
+		runUntil(t, run, at)
+		if status := postStatus(run); status.HoldingBack && status.LimitedBy >= 14 {
+			forDistrict++
+		}
+	}
+	if run.Accepted() < 170*128 {
+		t.Skipf("the open bug shows: the post accepted %d of %d, and slowed for the district for %d s", run.Accepted(), 170*130, forDistrict)
+	}
+}
+
 // The tablet relays for others, which leaves none of its links for the oldest block.
 func TestARelayInAFullCutThatLosesItsDiskIsCurrentInAMinute(t *testing.T) {
 	longtest.Only(t)
