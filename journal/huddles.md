@@ -91,13 +91,13 @@ Stale is the p95, and current is how long those that return take. `tools/returns
 | Two gates, 70 tablets: median and worst of 8 runs | 8.4 and 17.6 s | 7.5 and 19.6 s | 80 and 89 s | 80 and 89 s |
 | Two gates, 28 tablets: median and worst of 24 seeds | 0.4 and 20.6 s | 1.0 and 15.0 s | 69 and 90 s | 64 and 93 s |
 
-The valleys were stopped for lack of time. By 145 s their posts had accepted 81,646 and 81,676 updates with huddles, and 81,646 and 81,676 without. Their staleness is not known.
+The valleys were stopped for lack of time. By 145 s their posts had accepted the same with huddles as without: 81,646 and 81,676 updates. Their staleness is not known.
 The sites of 70 have a district of 30 or 56. For the site of 28 and the kept trial below, "with huddles" has the floor of 64 taken out.
 
-**Two of the three stories fail as often without huddles.** A huddle in the first seconds changes the draws, and so which seeds fail.
+**Two of the three stories fail at least as often without huddles.** A huddle in the first seconds changes the draws, and so which seeds fail.
 
 - Behind two gates, the post slows on 4 seeds of 24 with huddles and on 5 without. With 70 tablets it slows in 4 runs of 8 either way. In all four failures on the small site, it slowed before any huddle of the return was called, and every plan was empty. [It slows for the district's backlog](bugs/post-trickles-for-a-district-behind-gates.md).
-- The kept trial `1157425104234217587` [breaks `rate` on 3 of 7 other seeds](bugs/returner-among-starved-gains-too-slowly.md) with no huddle. With them it passed on the six that were run, and on its own seed.
+- The kept trial `1157425104234217587` [breaks `rate` on 4 of 8 other seeds](bugs/returner-among-starved-gains-too-slowly.md) with no huddle. With them it passed on the seven that were run, and on its own seed.
 - `starved-returners` has 24 tablets, and so no huddle now. Seeds 27 to 32 are 6.0, 2.9, 3.8, 3.2, 5.0 and 3.0 s stale. It was 2.9 to 4.8 s on 27 seeds of 7912c1fc, and 5.3 to 8.7 s on the first three of these at 45403919. So it is mostly back, but two seeds are over the old range, which was not traced. It was not run with the floor taken out.
 
 Huddles are still called in a camp that does not hear those that return, once the post slows for them. Those that we traced changed no link, but they hold links still for a second or more. That may be why the small site's median is current 5 s later. The runs are too few to tell.
