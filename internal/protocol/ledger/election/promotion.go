@@ -44,6 +44,16 @@ func (e *Election) Promote(now time.Duration) error {
 	return nil
 }
 
+// MayInsist reports that the post's term is the first that a promotion has led to.
+func (e *Election) MayInsist() bool { return e.won.promoted && !e.won.insists }
+
+// Insist polls again on the same word, for a post whose term has never had its seats. It stays in its tenure, so a later word outranks it.
+func (e *Election) Insist(now time.Duration) {
+	e.record.Promoted = true
+	e.Reopen(now, e.record.HighWater)
+	e.poll.insists = true
+}
+
 // Succession is what a spare has found out before it bids.
 type Succession struct {
 	// PostRuns says that it takes the role back from a stand-in.
