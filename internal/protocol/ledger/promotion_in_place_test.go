@@ -20,3 +20,19 @@ func TestAPostThatIsPromotedAtWorkStillKnowsThatItHasNoRival(t *testing.T) {
 		}
 	}
 }
+
+// The post and half of its panel may answer the poll, and so make the term sure, and then stop before they give their seats.
+func TestAPromotedSpareAcceptsWheneverThoseWhoAnsweredItStop(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 400*time.Millisecond; after += 40 * time.Millisecond {
+		u := newUnattended(t, 1, 5)
+		u.promote(5)
+		u.run(after)
+		u.crash(0, 3, 4)
+		u.work(25 * time.Second)
+		before := len(u.accepted)
+		if u.work(2 * time.Second); len(u.accepted) == before {
+			t.Errorf("they stopped %v after the promotion, and the spare accepts nothing: %s", after, u.status(5).Reason)
+		}
+	}
+}
