@@ -25,4 +25,4 @@ The real run has no record of these values. Its ceilings are that floor for one 
 - Offers waited at the post nearly all the time, which makes `fitsIn` 0 even for a tablet with better links in reach. So each stop prepares the next.
 
 **The cure to try.** Full links entitle a starved tablet to slow the post, but not to stop it, so its backlog is never `short`. With [that one line](../lost/no-stop-for-a-starved-tablet.patch) the test's post accepts at least 364 in every 5 s.
-The patch has not met the kept trials or the checker's rule for short backlogs. It does not cover a tablet that recovers for a few seconds: that should get its minute only once it has stayed well, and should start nobody else's.
+That line passes the unit tests of `admit`, and the whole patch the simulated tests of starved tablets, returns and backlogs. It has not met the kept trials or the checker on this site. It does not cover a tablet that recovers for a few seconds: that should get its minute only once it has stayed well, and should start nobody else's.

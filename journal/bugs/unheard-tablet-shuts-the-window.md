@@ -20,4 +20,5 @@ It falls 7,500 behind, and then the post all but stops for 15 s. With only the r
 That the real tablet went unheard is inferred. None of its neighbours was level with it at 141 s, so no `leader` can have ended a spell of catching up then. Two of them were on its own machine, and further behind. Depths were not recorded.
 
 **The cure to try.** For the second part, a tablet is swamped by 10 s of its intake, and then asks for a ceiling just under that. With [the patch](../lost/no-stop-for-a-starved-tablet.patch) the test's post accepts at least 364 in every 5 s.
-It has not met the kept trials. The first part needs a tablet to send its worst values by the way that its stamps come, when those from nearer the post are old. That was not tried.
+The simulated tests of starved tablets, returns and backlogs pass with it, but it breaks three unit tests of `admit`: `TestATabletLevelWithOneNearerThePostFollowsIt`, `TestABacklogThatTheLiveRunJumpsKeepsThePostSlow` and
+`TestATakeoversPauseIsNoAbsenceOfATabletAmongManyPeers`. So it is too broad as it stands, and it has not met the kept trials. The first part needs a tablet to send its worst values by the way that its stamps come, when those from nearer the post are old. That was not tried.
